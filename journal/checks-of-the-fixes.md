@@ -12,7 +12,7 @@ All 243 were run on 1d86bb1 in their new form. 236 failed, as they should; two o
 | `pip_command_in_a_folder_with_a_space` | There was no wheel |
 
 The fixes were checked with the long cases' first form. All 250 long cases ran on 17bafda, at a load of up to 100. 246 held, and values-11 failed as expected. One had no wheel to install, and held once it had. `coarse_trust_is_never_saved` needed a fourth round, and held when it ran again; that is not traced. The last is [backlog-1](bugs/backlog-1.md).
-`leads/job_finishes_beside_a_fallback` gave no verdict once second copies were made at once. It now takes those away, and still fails on 0.2.0.
+`saves/job_finishes_beside_a_fallback` gave no verdict once second copies were made at once. It now takes those away, and still fails on 0.2.0.
 
 ## Testers
 

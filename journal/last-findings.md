@@ -1,6 +1,6 @@
 # The findings that had no case
 
-The README listed these from reading, or from one run. A model tried each on the real programs. The cases are in `tests/bugs/cases/remnants`, and each one's control holds.
+The README listed these from reading, or from one run. A model tried each on the real programs. Each has a case in `tests/bugs/features`, and each one's control holds.
 
 | bug | from | what the case shows | why it is not fixed |
 |---|---|---|---|

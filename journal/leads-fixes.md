@@ -48,15 +48,15 @@ They ran at a load of 70 to 180. Of 506, 475 held and 21 failed as expected. One
 
 | case | what happened |
 |---|---|
-| `chores/unknown_keepers_cannot_be_forgotten`, `lines/replaced_keeper_serves_its_old_records`, `racks/first_machine_leaves_and_nothing_is_saved` | no verdict, and then they held |
-| `recovery/coarse_trust_is_never_saved` | it failed, and then held |
-| `crowd/squeezed_fits_stand_still` | no verdict, and then it failed at a load of 50. It is open again |
-| `judge/large_jobs_on_delayed_links_hold_all_answers` | it failed four times at a load over 100, once of them at 63a5155c, and again at a load of 50. It is open again |
+| `keepers/unknown_keepers_cannot_be_forgotten`, `keepers/replaced_keeper_serves_its_old_records`, `keepers/first_machine_leaves_and_nothing_is_saved` | no verdict, and then they held |
+| `saves/coarse_trust_is_never_saved` | it failed, and then held |
+| `sharing/squeezed_fits_stand_still` | no verdict, and then it failed at a load of 50. It is open again |
+| `overload/large_jobs_on_delayed_links_hold_all_answers` | it failed four times at a load over 100, once of them at 63a5155c, and again at a load of 50. It is open again |
 
 ## The long cases at 776e5a27
 
 They ran at a load of 40 to 140 on 32 cores. Of 440, 334 held and 82 failed as expected. Fifteen more were of bugs whose fix, case or listing was then under way. Three held with their bug open, and are now marked `racy`: those of crowd-4, tracks-3 and tracks-5. Six gave no verdict, of which five [are mended](weakened-tests.md#long-cases-that-gave-no-verdict).
-In `suspects/steps_before_a_failed_check_return`, an assertion about the job's progress failed. That has not recurred, and is not traced.
+In `saves/steps_before_a_failed_check_return`, an assertion about the job's progress failed. That has not recurred, and is not traced.
 
 At a load of 137, `Keeper.LargeRecordsOutlastARestartAndLeaveNoPartsBehind` and `Load.OldRevisionsGoOnceTheyAreManyBytes` ran out of time under the thread sanitizer. The same keepers' code had passed them at a lower load.
 

@@ -54,7 +54,7 @@ A lap has 36 trips, and a bad network was repeating messages, so the probes mult
 
 ## The long cases at 67c29f0e
 
-At a load of 80 to 170, `recovery/coarse_trust_is_never_saved` and `scale/kept_pieces_swamp_the_nodes` failed or gave no verdict. Neither is traced.
+At a load of 80 to 170, `saves/coarse_trust_is_never_saved` and `overload/kept_pieces_swamp_the_nodes` failed or gave no verdict. Neither is traced.
 
 ## A finding with no case
 

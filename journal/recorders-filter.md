@@ -1,6 +1,6 @@
 # The simulation passes through the recorder's filter
 
-**The problem.** A low-pass rounds a QRS off as slow tissue would. [The first check](rival-explanations.md) looked for a filter's traces in the finished fit, and then took its trust. It could only refuse, though nearly every clinical ECG is filtered. And noise hid a causal filter from it: in the case `fits/filter_hides_in_a_noisy_ecg`, 95% of a uniform sheet was over 20% off, with "Converged".
+**The problem.** A low-pass rounds a QRS off as slow tissue would. [The first check](rival-explanations.md) looked for a filter's traces in the finished fit, and then took its trust. It could only refuse, though nearly every clinical ECG is filtered. And noise hid a causal filter from it: in the case `signals/filter_hides_in_a_noisy_ecg`, 95% of a uniform sheet was over 20% off, with "Converged".
 
 ## The filter
 It is a digital Butterworth filter on the sampled signals, in the loss, beside the delay. One block holds a beat's signals, so no bit depends on the nodes. A row starts at rest on its first value. That is an affine step of rank one, whose transpose is one sum. It matches SciPy's to 1e-8.

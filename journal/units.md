@@ -45,7 +45,7 @@ With the leaner memory that came at the same time, that job recomputes once on s
 - **A turn of 20 s after each short job.** A fit beside a sweep then ran for a third of the time. With a turn as long as its wait, it has half.
 - **A due that followed the running jobs.** Beside a sweep, a long job's due rose by one machine whenever a job ended, which was never worth a move. It stayed on 5 of its 8. It now keeps machines free towards its user's whole share.
 - **Rounding a due to the nearest machine.** A job with 8 threads and a due of 7 was restarted on 8, again and again. Dues round down, and a resize that was in vain raises the job's unit.
-- **Waiting for more than a unit.** A fit that had outgrown its band recomputed more on its unit than on the whole cluster. So after giving up its turn it refused an idle machine, and `crowd/squeezed_fits_stand_still` failed again. A job now always takes a whole unit. The unit itself still ignores that the band was outgrown.
+- **Waiting for more than a unit.** A fit that had outgrown its band recomputed more on its unit than on the whole cluster. So after giving up its turn it refused an idle machine, and `sharing/squeezed_fits_stand_still` failed again. A job now always takes a whole unit. The unit itself still ignores that the band was outgrown.
 - **Planning every waiting user's job on shared nodes in every pass** made the lab's day five times as slow to simulate. Only a job that has a possible partner is planned so.
 
 Two more faults were found by a model that had not written this. It ran five users' gradients on seven node processes of 320 MiB, while nodes were killed, paused and emptied. All 14 digests were right, but the leader's log showed these:

@@ -42,19 +42,19 @@ The new fault seldom reaches that trigger either: with the bug planted as `any-d
 | `DriftingSpeeds.DearMovesAreSoonGivenUp` | Its speeds have a random source of their own, so the triple that fails can't be drawn. Eight other seeds of the network and the nodes gave 0.913 to 0.943, for a bound of 0.9. The one move costs 60 of 700 s, so the margin stays thin. It is unchanged |
 | The search for `name-is-trusted` | 5 of 60 seeds catch it, and it may try 300. At that rate it fails once in 10^11 |
 | The search for `order-asks-nobody` | 10 of 80 new seeds catch it, and it may try 2,000 |
-| `recovery/coarse_trust_is_never_saved` | It needed two, two and three of its three rounds, at a load of about 100. The fourth is still not traced. It is a long case, which CI does not run |
+| `saves/coarse_trust_is_never_saved` | It needed two, two and three of its three rounds, at a load of about 100. The fourth is still not traced. It is a long case, which CI does not run |
 | `slurm/time_limits_lose_a_fit` | Not run. It is a long case too, and needs cores of its own |
 
 ## Long cases that gave no verdict
 
 | case | mending |
 |---|---|
-| `spare/no_warning_once_there_is_room` | Its setup allows the warning that no disk has room. Its 15 quiet seconds allow none, as before |
-| `vault/unarchived_job_loses_its_inputs` | The jobs' folder is read-only for a while. It fails on 0.4.0. A full disk did not: the job then had an empty folder, and was listed |
-| `vault/archived_inputs_bring_nothing_back` | The archive's disk has room only for the inputs, which the case now asserts. It fails on 0.4.0 |
-| `engine/slow_machine_is_kept_through_a_dense_rerun` | It waited to see a step above 8,000, which the sleeping pass can leap over: `status` showed 7,944 and then 0. It now waits for the step to fall |
+| `disks/no_warning_once_there_is_room` | Its setup allows the warning that no disk has room. Its 15 quiet seconds allow none, as before |
+| `archives/unarchived_job_loses_its_inputs` | The jobs' folder is read-only for a while. It fails on 0.4.0. A full disk did not: the job then had an empty folder, and was listed |
+| `archives/archived_inputs_bring_nothing_back` | The archive's disk has room only for the inputs, which the case now asserts. It fails on 0.4.0 |
+| `flipped_bits/slow_machine_is_kept_through_a_dense_rerun` | It waited to see a step above 8,000, which the sleeping pass can leap over: `status` showed 7,944 and then 0. It now waits for the step to fall |
 | `access/any_account_can_hold_a_nodes_start` | It passes over a descriptor that has closed, and asserts that it found the node's socket |
-| `stewards/slow_bucket_never_catches_up` | It finds MinIO, and holds |
-| `suspects/steps_before_a_failed_check_return` | **Not mended,** since it did not fail again: it held 5 times, and 13 more with a shorter first run. It now prints the job's status if that assertion fails |
+| `archives/slow_bucket_never_catches_up` | It finds MinIO, and holds |
+| `saves/steps_before_a_failed_check_return` | **Not mended,** since it did not fail again: it held 5 times, and 13 more with a shorter first run. It now prints the job's status if that assertion fails |
 
 `Keeper.EtcdRefusesTheCertificatesOfResearchers` failed once, under the thread sanitizer at a load of 180. Its control asks once, with a short time limit, whether a node's own certificate is served. That control now waits, as in `seed_test.cpp`. The researcher's refusal is asserted as before. Nobody else has checked this change.

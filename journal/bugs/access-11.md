@@ -8,4 +8,4 @@
 
 **Fix.** It publishes through the command's `Draft`.
 
-**Test.** `test_a_result_is_saved_into_the_users_own_folder` in `tests/python/test_one_meaning.py`; the case `access/save_replaces_the_users_folder`.
+**Test.** `test_a_result_is_saved_into_the_users_own_folder` in `tests/python/test_one_meaning.py`; the case `python/save_replaces_the_users_folder`.

@@ -8,7 +8,7 @@
 
 **Fix.** Every refusal of a connection is one node's miss. It ends a call only if no node greets and most of those asked refuse, as was the rule for versions. The exception `OtherVersion` is gone.
 
-**Test.** `test_a_client_passes_over_a_node_of_another_version`, with a node that refuses instead of greeting, and `operator/one_old_node_locks_clients_out`.
+**Test.** `test_a_client_passes_over_a_node_of_another_version`, with a node that refuses instead of greeting, and `upgrades/one_old_node_locks_clients_out`.
 
 **Cost.** A revoked user's command asks up to 32 nodes before it fails, and waits some seconds if one is silent. It also finds any node that has not yet been restarted with the revocation.
 If most listed nodes are off, the command fails only after 10 s, as for an outage, and names the revocation as its last try. A client that had already made contact keeps trying.

@@ -2,7 +2,7 @@
 
 **Found** by a model that ran the earlier bugs' long cases.
 
-**How it showed.** `audit/preview_has_crossed_fibres` and `recovery/coarse_trust_is_never_saved` stopped at assertions about their own setup.
+**How it showed.** `fits/preview_has_crossed_fibres` and `saves/coarse_trust_is_never_saved` stopped at assertions about their own setup.
 
 **Cause.** The cases were outdated. Since 0.4.0 a fit takes its trial steps within `fit.tolerance`, and ends with one more run within `time.tolerance`, as the manual says.
 

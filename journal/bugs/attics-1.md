@@ -8,6 +8,6 @@
 
 **Fix.** The head that a restore has read supersedes all earlier ones (`Forgotten::add`).
 
-**Test.** `ClusterArchives.ARestoreOverOldDisksWaitsForNoDeadNode`, and `attics/dead_node_holds_a_restored_fit`.
+**Test.** `ClusterArchives.ARestoreOverOldDisksWaitsForNoDeadNode`, and `archives/dead_node_holds_a_restored_fit`.
 
 **Cost.** After a restore, an older folder that only silent nodes saw is not waited for. It catches up when one returns.

@@ -10,7 +10,7 @@
 
 **Rejected.** Taking it for the same folder's. It may be a copy's, which lacks the jobs.
 
-**Test.** `ClusterArchives.CachedListingsDoNotStarveASlowWrite`, and `attics/cached_listings_starve_a_large_job`, which needs sshfs.
+**Test.** `ClusterArchives.CachedListingsDoNotStarveASlowWrite`, and `archives/cached_listings_starve_a_large_job`, which needs sshfs.
 
 **Cost.** A true copy of a busy archive is first written up to a minute later.
 

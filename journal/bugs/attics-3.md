@@ -10,11 +10,11 @@
 
 **Rejected.** Counting every byte of every try. A bucket that hangs takes the first bytes each time, so it would hold a preview past a notice.
 
-**Test.** `S3Client.APackThatIsSentAgainAdvances`, and `attics/resent_pack_counts_as_silence`.
+**Test.** `S3Client.APackThatIsSentAgainAdvances`, and `archives/resent_pack_counts_as_silence`.
 
 **Cost.** A bucket that takes a large pack and then slowly refuses it is waited for through all five tries.
 
-**Left.** A gateway that buffers 20 s of an upload still looks like a bucket that hangs (`attics/buffered_pack_counts_as_silence`). So does a long upload that has stood still for 15 s. The limit stays, since here the preview is written, and without it a notice could end with none.
+**Left.** A gateway that buffers 20 s of an upload still looks like a bucket that hangs (`archives/buffered_pack_counts_as_silence`). So does a long upload that has stood still for 15 s. The limit stays, since here the preview is written, and without it a notice could end with none.
 
 ## A last attempt
 

@@ -8,6 +8,6 @@
 
 **Fix.** Such a folder makes the next id unsafe, and the records keep that there was an archive (`ClusterArchive::note_if_read`).
 
-**Test.** `test_old_disks_give_no_id_twice_once_their_archive_is_emptied`, and `attics/emptied_in_place_gives_an_id_again`.
+**Test.** `test_old_disks_give_no_id_twice_once_their_archive_is_emptied`, and `archives/emptied_in_place_gives_an_id_again`.
 
 **Cost.** Ids jump once, as they do under a new leader.

@@ -8,7 +8,7 @@
 
 **Fix.** It loads all other records, and the specs of the jobs that have begun. Then it serves, and reads the rest in pages of 2 MiB (`queues/spec_reader`). Jobs that a call or the scheduler waits for come first. Queues of under 2 MiB are still read before it serves.
 
-**Test.** `Crowds.ANewLeaderServesLongBeforeItHasReadLongQueues`, and `scale/new_leader_with_long_queues`.
+**Test.** `Crowds.ANewLeaderServesLongBeforeItHasReadLongQueues`, and `overload/new_leader_with_long_queues`.
 
 **Cost.** One more load at each change of leader.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Such a folder stands against another only if it alone has jobs and a recent head of this cluster. See [ballots-2](ballots-2.md).
 
-**Test.** `ClusterArchives.AnotherClustersFolderOnOneNodeStopsNothing`, and `ballots/one_stale_node_vetoes_the_archive`.
+**Test.** `ClusterArchives.AnotherClustersFolderOnOneNodeStopsNothing`, and `archives/one_stale_node_vetoes_the_archive`.
 
 **Since replaced** by the fix of [seams-3](seams-3.md).

@@ -8,7 +8,7 @@
 
 **Fix.** The one with a recent head wins: a head of this cluster, from the recorded term of [shelves-5](shelves-5.md) or a later one. If both have one or neither has, and two machines see each, neither is used.
 
-**Test.** `ClusterArchives.AStaleCopyDoesNotOutvoteTheArchive`, and `ballots/stale_copy_outvotes_a_sound_leader`.
+**Test.** `ClusterArchives.AStaleCopyDoesNotOutvoteTheArchive`, and `keepers/stale_copy_outvotes_a_sound_leader`.
 
 **Cost.** While two machines see a copy from the last term, the archive fails, with a warning, and jobs are behind.
 

@@ -6,6 +6,6 @@
 
 **Fix.** Every command that changes a node looks whether one machine is left, and doubts the disks that stay.
 
-**Test.** `FirstMachinesWord.IsNotEnoughOnceAllOthersWereDrained`, and `ballots/late_forget_hides_a_missing_disk`.
+**Test.** `FirstMachinesWord.IsNotEnoughOnceAllOthersWereDrained`, and `keepers/late_forget_hides_a_missing_disk`.
 
 **Left.** By reading, a machine that is left alone because the other was forgotten for its long absence is not doubted.

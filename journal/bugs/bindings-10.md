@@ -8,7 +8,7 @@
 
 **Fix.** Where parts can drift apart, a job with an archive fixes a save about every 3 s, as it does on a cluster. Only one in each period is archived, and the latest on notice.
 
-**Test.** `UnsavedStretches.AnIslandLeavesAnArchiveARecentSaveHoweverLongItsPeriod`, and `bindings/notice_archives_nothing_of_islands`.
+**Test.** `UnsavedStretches.AnIslandLeavesAnArchiveARecentSaveHoweverLongItsPeriod`, and `archives/notice_archives_nothing_of_islands`.
 
 **Cost.** On one machine with an archive, passes of over 3 s now write those saves to the local disk, if they have unconnected tissue or beats side by side.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `result.json` has `job_hash`, the hash by which an archive knows the job, and both must be equal (`app/delivery`).
 
-**Test.** `test_a_result_with_other_labels_is_not_taken_for_its_own`, and `bindings/out_of_another_job_passes`.
+**Test.** `test_a_result_with_other_labels_is_not_taken_for_its_own`, and `python/out_of_another_job_passes`.
 
 **Cost.** One more key. A folder that 0.4.0 wrote lacks it, and so counts as another job's.

@@ -8,7 +8,7 @@
 
 **Fix.** Each table is listed with its parity. A block checks the list with its other arrays, and a table that has changed is built again. The process counts these repairs, so every block that was alive at one fails its check, whichever of them found it. Plug-ins have their own list.
 
-**Test.** `FlippedBits.InATableOfRatesAreFoundAndRepaired`, which needs the list, and so was not run without the fix. `bits/flipped_rate_table_spoils_every_job` was.
+**Test.** `FlippedBits.InATableOfRatesAreFoundAndRepaired`, which needs the list, and so was not run without the fix. `flipped_bits/flipped_rate_table_spoils_every_job` was.
 
 **Cost.** Once a node has run `ten-tusscher`, each check of a built-in cardiac block reads 1 MB more for each instruction set in use.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `SealedPort` takes their fingerprint whenever the program waits, and compares before it goes on.
 
-**Test.** `Parities.FindAFlipInTheDriversState`, `bits/flipped_loss_of_a_finished_beat` and `bits/flipped_site_in_a_fits_history`.
+**Test.** `Parities.FindAFlipInTheDriversState`, `flipped_bits/flipped_loss_of_a_finished_beat` and `flipped_bits/flipped_site_in_a_fits_history`.
 
 **Cost.** The optimiser's state is encoded twice for each stage. That was not timed.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The leader compares its fingerprint before it calls any item of that job garbage, and resigns if it differs.
 
-**Test.** `LeaderFlips.InAResultsItemsDeleteNothing`, and `bits/flipped_name_in_the_leader_deletes_a_result`.
+**Test.** `LeaderFlips.InAResultsItemsDeleteNothing`, and `flipped_bits/flipped_name_in_the_leader_deletes_a_result`.
 
 **Cost.** About 50 bytes for each kept job.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It is guarded with the stepper's other arrays.
 
-**Test.** `FlippedBits.AreFoundInAStencilModel`, and `bits/flipped_cone_changes_a_wave`.
+**Test.** `FlippedBits.AreFoundInAStencilModel`, and `flipped_bits/flipped_cone_changes_a_wave`.
 
 **Cost.** Each check reads eight more bytes for each group of cells.

@@ -7,7 +7,7 @@ The keeper that tends the seats had the same flaw. At an end of the cut, it unse
 
 **Fix.** Where one zone has most seats, a keeper leaves etcd's lead and the tending to one that misses fewer nodes (`better_linked`). The keepers' questions already named the nodes that they miss. A silent candidate for a seat is now asked in every round, so that it counts too.
 
-**Tests.** `Witness.OutlastsACutLinkToTheKeeperThatLeadsEtcdAndTends`, for which the model got a leader of etcd, and `bits/cut_link_between_two_zones_stops_all_jobs`. `GuardFaults.NorDoesItInTwoZones` runs the seeded faults with zones, which none did before.
+**Tests.** `Witness.OutlastsACutLinkToTheKeeperThatLeadsEtcdAndTends`, for which the model got a leader of etcd, and `network/cut_link_between_two_zones_stops_all_jobs`. `GuardFaults.NorDoesItInTwoZones` runs the seeded faults with zones, which none did before.
 
 **Cost.** etcd drops the writes that are under way at a hand-over, and they are sent again.
 

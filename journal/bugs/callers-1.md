@@ -8,4 +8,4 @@
 
 **Fix.** Where the grid has several cells along that axis, the scalar coordinate places the layer, also in a file. Without one the image is refused. On a sheet it is ignored, as before.
 
-**Test.** `test_a_slice_lies_on_its_own_layer` in `tests/python/test_one_meaning.py`; the case `callers/surface_map_goes_to_the_other_face`.
+**Test.** `test_a_slice_lies_on_its_own_layer` in `tests/python/test_one_meaning.py`; the case `meshes/surface_map_goes_to_the_other_face`.

@@ -8,4 +8,4 @@
 
 **Fix.** They are compared everywhere, but outside a mask. Empty cells decide only if one of the two covers the tissue, or weights lie beside times.
 
-**Test.** `test_a_plain_array_beside_a_turned_one_is_doubted` in `tests/python/test_one_meaning.py`; the case `callers/flipped_region_hides_the_orientation`.
+**Test.** `test_a_plain_array_beside_a_turned_one_is_doubted` in `tests/python/test_one_meaning.py`; the case `files/flipped_region_hides_the_orientation`.

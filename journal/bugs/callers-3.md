@@ -10,4 +10,4 @@ A first guess, which sets a continued fit's bounds in m/s, could be missing in t
 **Fix.** `inputs.hashes` lists that file, and any listed file that the job would read must be there. The hash covers what the job takes from the file, not its bytes:
 running the first fit again gives other dates and times, and the continued one should still run. A `job.json` of 0.2.0 does not list the file, and stays unchecked.
 
-**Test.** `test_a_continued_fits_job_needs_all_that_it_took_from_the_first`; the case `callers/continued_job_misses_an_input`.
+**Test.** `test_a_continued_fits_job_needs_all_that_it_took_from_the_first`; the case `continued_jobs/continued_job_misses_an_input`.

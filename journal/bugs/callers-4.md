@@ -8,4 +8,4 @@
 
 **Fix.** It is one only if the engine then finds a table of points. Otherwise it is an axis.
 
-**Test.** `test_traces_go_to_their_receivers_in_every_form` in `tests/python/test_one_meaning.py`; the case `callers/named_index_becomes_a_sample`.
+**Test.** `test_traces_go_to_their_receivers_in_every_form` in `tests/python/test_one_meaning.py`; the case `files/named_index_becomes_a_sample`.

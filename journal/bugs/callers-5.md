@@ -8,4 +8,4 @@
 
 **Fix.** An axis of another name and with no unit must be as long as the grid is there. All five names of time are refused.
 
-**Test.** `test_a_slice_lies_on_its_own_layer` in `tests/python/test_one_meaning.py`; the case `callers/other_axis_is_taken_for_z`.
+**Test.** `test_a_slice_lies_on_its_own_layer` in `tests/python/test_one_meaning.py`; the case `files/other_axis_is_taken_for_z`.

@@ -8,4 +8,4 @@
 
 **Fix.** Whoever publishes a draft names its last file.
 
-**Test.** `test_a_cluster_gives_a_jobs_inputs_back[True]`; the case `callers/inputs_into_an_empty_folder`.
+**Test.** `test_a_cluster_gives_a_jobs_inputs_back[True]`; the case `files/inputs_into_an_empty_folder`.

@@ -11,4 +11,4 @@ The engine also looked for the given site only in lists, so a job whose `beat` o
 
 **Left.** A job whose keys take over 256 KiB records none, so such a site is still lost there. That is by reading. The cure is to record the given centre with each source.
 
-**Test.** `test_a_site_that_moved_far_is_taken_up_from_a_result`; the case `callers/continued_result_loses_its_site`.
+**Test.** `test_a_site_that_moved_far_is_taken_up_from_a_result`; the case `continued_jobs/continued_result_loses_its_site`.

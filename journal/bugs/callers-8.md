@@ -8,4 +8,4 @@
 
 **Fix.** Whole numbers are kept as headings, and matched by name. Exactly 0, 1, 2, ... is also what pandas writes for columns with no names, so where the receivers have those names in another order, the table is refused.
 
-**Test.** `test_channels_may_be_named_by_numbers` in `tests/formats/test_understood_tables.py`; the case `callers/channels_from_0_lose_their_names`.
+**Test.** `test_channels_may_be_named_by_numbers` in `tests/formats/test_understood_tables.py`; the case `files/channels_from_0_lose_their_names`.

@@ -8,6 +8,6 @@
 
 **Fix.** A bracket that all headings share is the unit, known or not, and so is a second row of units. Spellings of one unit agree, and different units are refused.
 
-**Test.** `test_what_has_two_readings_is_refused` in `tests/formats/test_understood_tables.py`; the case `callers/mixed_units_are_dropped` and `callers/unknown_unit_is_taken_for_ms`.
+**Test.** `test_what_has_two_readings_is_refused` in `tests/formats/test_understood_tables.py`; the case `files/mixed_units_are_dropped` and `files/unknown_unit_is_taken_for_ms`.
 
 **Cost.** A map whose headings all end in the same remark, as `(paced)`, needs `:unit=ms`.

@@ -19,7 +19,7 @@ The field itself can't decide. In 180 random sheets of 12 to 20 mm, uniform, une
 
 Those regressions were in NumPy, with widths of 0.35 and 0.5 mm; the engine has 0.4. Taking only the lead's sharp part found about a fifth more windows. The first build found none, since it read the probes' made-up recordings. The second took the residuals for independent, and doubted true walls in 3 of 6 fits that were cut short at two iterations; a stored fit's test showed that. Their correlation now widens what chance may give.
 
-**Test.** `test_a_window_is_told_from_true_walls`, and `caveats/regions_keep_a_false_rim`.
+**Test.** `test_a_window_is_told_from_true_walls`, and `fits/regions_keep_a_false_rim`.
 
 **Cost.** Up to five narrow blurs for each beat with times, at the end of every cardiac fit. Chance should fail under one sound fit in a hundred.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Shuffled row numbers of the receivers raise `orientation`, unless names, places or the same numbers tie the traces to them.
 
-**Test.** `test_receivers_that_were_sorted_without_their_traces_are_a_doubt` in `tests/signals/test_lead_statements.py`, and `caveats/sorted_receivers_get_other_traces`.
+**Test.** `test_receivers_that_were_sorted_without_their_traces_are_a_doubt` in `tests/signals/test_lead_statements.py`, and `files/sorted_receivers_get_other_traces`.
 
 **Cost.** Traces that were recorded after the sorting need `reset_index(drop=True)` on the receivers.

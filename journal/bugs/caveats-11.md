@@ -8,6 +8,6 @@
 
 **Fix.** A unit there that would change the values raises `units`. At first it was used, which caused [columns-1](columns-1.md) and [columns-2](columns-2.md).
 
-**Test.** `test_a_picked_leads_unit_is_a_doubt_until_it_is_stated` in `tests/signals/test_lead_statements.py`, and `caveats/series_in_microvolts_is_read_as_millivolts`.
+**Test.** `test_a_picked_leads_unit_is_a_doubt_until_it_is_stated` in `tests/signals/test_lead_statements.py`, and `files/series_in_microvolts_is_read_as_millivolts`.
 
 **Cost.** Such a Series needs `attrs["units"]`.

@@ -10,7 +10,7 @@
 
 The first version withdrew the trust only around that site, and wherever its front went. That left 7 of the 10% trusted. The deepest false scar lay at the *other* site, whose front the fit had delayed to match. So a weak site now leaves no trust at all, as a misplaced one does.
 
-**Test.** `test_tissue_that_was_lowered_for_a_weak_stimulus_is_named_and_has_no_trust`, `Sources.ATrialOfTheSitesKeepsItsBitsThroughACrashAfterEverySave`, and `caveats/weak_pinned_site_digs_a_scar`.
+**Test.** `test_tissue_that_was_lowered_for_a_weak_stimulus_is_named_and_has_no_trust`, `Sources.ATrialOfTheSitesKeepsItsBitsThroughACrashAfterEverySave`, and `sites/weak_pinned_site_digs_a_scar`.
 
 **Cost.** One forward run, in fits with a slow patch at a site. A save has two new fields.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A percentage other than 90 in a heading of durations or repolarisation times raises `units`, unless the job gives `repolarisation_threshold`.
 
-**Test.** `test_durations_at_another_level_need_their_threshold` in `tests/signals/test_lead_statements.py`, and `caveats/apd50_is_fitted_as_apd90`.
+**Test.** `test_durations_at_another_level_need_their_threshold` in `tests/signals/test_lead_statements.py`, and `files/apd50_is_fitted_as_apd90`.
 
 **Cost.** Jobs with a column `APD80` must give that key.

@@ -8,6 +8,6 @@
 
 **Fix.** `unevenness` is the less of two: with the weights, and without.
 
-**Test.** `test_light_weights_on_sound_points_leave_the_residual_even`, and `caveats/light_weights_fail_a_sound_fit`.
+**Test.** `test_light_weights_on_sound_points_leave_the_residual_even`, and `fits/light_weights_fail_a_sound_fit`.
 
 **Cost.** Two more sums.

@@ -18,7 +18,7 @@ The loss then jumps where the run's end passes a point. So a trial is compared a
 
 Two other designs were only thought through. With the other points' offset and no derivative, a function's gradient would not be that of its value. With a residual of the run's whole length, a few points that are cut off by chance would swamp `rms`.
 
-**Test.** `tests/cluster/test_unreached.py`, the fits of `tests/combinations`, and `caveats/electrodes_beside_a_scar_bend_the_field`.
+**Test.** `tests/cluster/test_unreached.py`, the fits of `tests/combinations`, and `fits/electrodes_beside_a_scar_bend_the_field`.
 
 **Cost.** A fit with unreached cells at its points has another loss than in 0.4.0. Jobs and saves have new fields, which are 0 in older ones. The fix caused [pulls-1](pulls-1.md) and [pulls-4](pulls-4.md), whose fixes narrow it.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The check of [caveats-1](caveats-1.md) needs no edges. With a dense map the field takes up most of the lead: 0.06 and 0.09 of it were left, at 12 and 15 deviations. A first limit of 0.1 missed both.
 
-**Test.** `test_a_window_is_told_from_true_walls`, and `caveats/tilted_slab_keeps_a_false_rim`.
+**Test.** `test_a_window_is_told_from_true_walls`, and `fits/tilted_slab_keeps_a_false_rim`.
 
 **Cost.** As for caveats-1.

@@ -8,10 +8,10 @@
 
 **Fix.** The same smoothing leaves the wall's lead in the residuals, where the check of [caveats-1](caveats-1.md) finds it.
 
-**Test.** `test_a_window_is_told_from_true_walls`, and `caveats/sparse_electrodes_keep_a_false_rim`.
+**Test.** `test_a_window_is_told_from_true_walls`, and `fits/sparse_electrodes_keep_a_false_rim`.
 
 **Cost.** As for caveats-1.
 
-**With 30 electrodes,** too few lie at the edge to show the lead, and a check that could not see left the trust high. Now, if a sheet or a slab is slow before the walls that its fronts meet, and the residuals can't rule a window out, that rim keeps half of its trust and the verdict says why. The rim is measured as in [merits-2](merits-2.md). Of 40 scarred windows this took 6 more, and of 40 such sheets with true walls 1. The test is `caveats/fewest_electrodes_keep_a_false_rim`, in the quick set.
+**With 30 electrodes,** too few lie at the edge to show the lead, and a check that could not see left the trust high. Now, if a sheet or a slab is slow before the walls that its fronts meet, and the residuals can't rule a window out, that rim keeps half of its trust and the verdict says why. The rim is measured as in [merits-2](merits-2.md). Of 40 scarred windows this took 6 more, and of 40 such sheets with true walls 1. The test is `fits/fewest_electrodes_keep_a_false_rim`, in the quick set.
 
 **Left.** 8 of those 40 windows pass every check. Only an open edge would mend their field.

@@ -10,7 +10,7 @@
 
 Ghosts could not have served: electrodes may lie further apart than they are deep.
 
-**Test.** `test_a_wrong_pixel_is_found_wherever_tiles_and_blocks_end`, and `caveats/round_map_keeps_wrong_annotations`.
+**Test.** `test_a_wrong_pixel_is_found_wherever_tiles_and_blocks_end`, and `fits/round_map_keeps_wrong_annotations`.
 
 **Cost.** An evaluation with strays has one more stage, or a few for a lone point far from all others. Blocks no longer pool their sparse tiles, so the driver may get up to 19 points of each.
 

@@ -8,6 +8,6 @@
 
 **Fix.** That of [caveats-2](caveats-2.md): the simulation alone says which corners are read. Large blank patches are still avoided, since a scar's cells may also activate very late.
 
-**Test.** `test_a_point_beside_a_scar_reads_only_living_cells`, and `caveats/wide_pixels_at_a_line_of_block`, whose field is now 0.99 to 1.00 of the truth.
+**Test.** `test_a_point_beside_a_scar_reads_only_living_cells`, and `fits/wide_pixels_at_a_line_of_block`, whose field is now 0.99 to 1.00 of the truth.
 
 **Cost.** As for caveats-2.

@@ -8,7 +8,7 @@
 
 **Fix.** The trial of [caveats-16](caveats-16.md) compares each cell near a stimulus with itself. It thus sees any one patch fail, and a lone stimulus too. The verdict names the stimulus, and nothing has any trust.
 
-**Test.** `test_tissue_that_was_lowered_for_a_weak_stimulus_is_named_and_has_no_trust`, and `caveats/weak_patch_of_a_region_passes`.
+**Test.** `test_tissue_that_was_lowered_for_a_weak_stimulus_is_named_and_has_no_trust`, and `fits/weak_patch_of_a_region_passes`.
 
 **Cost.** As for caveats-16.
 

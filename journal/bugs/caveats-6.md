@@ -8,7 +8,7 @@
 
 **Fix.** The limit walks [one list of recordings](../earned-trust.md), where a receiver is one point of its own region. Among several regions, a trace counts as one point for each field.
 
-**Test.** `test_one_trace_vouches_for_no_other_region`, and `caveats/one_trace_makes_all_regions_trusted`.
+**Test.** `test_one_trace_vouches_for_no_other_region`, and `fits/one_trace_makes_all_regions_trusted`.
 
 **Cost.** A fit of several regions needs as many traces as regions to pass its verdict.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Only Python looked, and only if most values were excluded.
 
-**Fix.** The engine counts what a range excludes, and notes it. If three or more different values go on from the others without a clear gap, they are no marks, and it raises `valid-range`. A first rule asked for no gap, and refused the sound outliers of `clients/arrays_in_memory_lose_their_attributes`.
+**Fix.** The engine counts what a range excludes, and notes it. If three or more different values go on from the others without a clear gap, they are no marks, and it raises `valid-range`. A first rule asked for no gap, and refused the sound outliers of `files/arrays_in_memory_lose_their_attributes`.
 
-**Test.** `test_a_range_that_cuts_through_the_values_is_a_doubt` in `tests/signals/test_lead_statements.py`, and `caveats/stale_range_blanks_early_times`.
+**Test.** `test_a_range_that_cuts_through_the_values_is_a_doubt` in `tests/signals/test_lead_statements.py`, and `files/stale_range_blanks_early_times`.
 
 **Cost.** One more pass over an array that has a range. A range that is meant to cut off a tail needs the doubt accepted.

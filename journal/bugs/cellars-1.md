@@ -8,7 +8,7 @@
 
 **Fix.** Only a machine that has listed a folder counts as heard.
 
-**Test.** `ClusterArchives.OneSoundNodeBarsACopyOfTheSameTermAndAnOlderOneWhileItsMountFails`, and `cellars/hung_mount_lets_an_old_copy_win`.
+**Test.** `ClusterArchives.OneSoundNodeBarsACopyOfTheSameTermAndAnOlderOneWhileItsMountFails`, and `archives/hung_mount_lets_an_old_copy_win`.
 
 **Cost.** A node without the mount bars an archive that was rolled back, as a silent one does: see [cellars-3](cellars-3.md). Beside such a node, an emptied archive stays a stand-in, so all nodes list its heads at each look, and a last machine can't use it.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A node that sees a later head of the recorded term is no witness. If it sees jobs too, it bars the other folder.
 
-**Test.** `ClusterArchives.OneSoundNodeBarsACopyOfTheSameTermAndAnOlderOneWhileItsMountFails`, and `cellars/copy_of_the_same_term_wins`.
+**Test.** `ClusterArchives.OneSoundNodeBarsACopyOfTheSameTermAndAnOlderOneWhileItsMountFails`, and `archives/copy_of_the_same_term_wins`.
 
 **Cost.** If an archive is moved by a copy that was taken while the cluster ran, one node that still sees the old place stops it until it is mended. `status` names the node.
 

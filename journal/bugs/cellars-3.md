@@ -8,6 +8,6 @@
 
 **Fix.** That of [seams-3](seams-3.md): the snapshot is written at once, so a restore has every job.
 
-**Test.** `ClusterArchives.AnOldCopyCountsOnlyOnceNoMachineCanSeeALaterOne`, and `cellars/dead_node_bars_a_restored_archive`.
+**Test.** `ClusterArchives.AnOldCopyCountsOnlyOnceNoMachineCanSeeALaterOne`, and `archives/dead_node_bars_a_restored_archive`.
 
 **Cost.** `status` still counts the jobs as behind until the node is back or forgotten. The others see just what they see in wardens-6, where the silent one has the true archive.

@@ -10,7 +10,7 @@
 
 **Rejected.** Syncing a folder's packs every few megabytes, to see their progress. It slows every write, and fails large ones on a busy server.
 
-**Test.** `RealArchive.ASilentBucketGetsNoMoreTimeForALargePack`, `Archives.OneThatHangsInALongWriteDoesNotHoldAResultBeyondANotice`, and `cellars/large_fit_outlasts_the_notice`.
+**Test.** `RealArchive.ASilentBucketGetsNoMoreTimeForALargePack`, `Archives.OneThatHangsInALongWriteDoesNotHoldAResultBeyondANotice`, and `archives/large_fit_outlasts_the_notice`.
 
 **Cost.** An upload that stands still counts as failed unless its next try soon gets as far: see [attics-3](attics-3.md). It is then written again.
 

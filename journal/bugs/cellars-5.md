@@ -8,6 +8,6 @@
 
 **Fix.** So do the lists of a live job's last, held and shown saves. The leader compares them before it changes them or calls any of the job's items garbage, and resigns if they differ.
 
-**Test.** `LeaderFlips.InASavesItemsDeleteNothing`, and `cellars/flipped_name_in_the_leader_deletes_an_iteration`.
+**Test.** `LeaderFlips.InASavesItemsDeleteNothing`, and `flipped_bits/flipped_name_in_the_leader_deletes_an_iteration`.
 
 **Cost.** The leader reads those lists about four more times at each save, and once more at each notice. That was not timed.

@@ -9,6 +9,6 @@
 **Fix.** Each bucket of keys has a sum, and contains every key if that differs. Buckets are found by their place, so they have no keys of their own that could flip.
 The case still failed with a plain sum. It flips every copy of the key, and a lone key's sum was one. The sum is now multiplied by an odd number.
 
-**Test.** `NamedInputs.AKeyIsStillNamedAfterABitHasFlippedInIt`, and `cellars/flipped_key_in_the_leader_deletes_an_input`.
+**Test.** `NamedInputs.AKeyIsStillNamedAfterABitHasFlippedInIt`, and `flipped_bits/flipped_key_in_the_leader_deletes_an_input`.
 
 **Cost.** Up to 1 MiB in the leader. A flip keeps one bucket's garbage until the next count.

@@ -8,7 +8,7 @@
 
 **Fix.** Any error in reading those files counts as a damaged disk. Trash that can't be deleted stays, and the next takes another name.
 
-**Test.** `Damage.OneFileThatCannotBeReachedHoldsUpNoRestart`, and the case `chores/damaged_inode_stops_the_restart` with each of its seven files. All failed before. Only the case's `db` tests the trash.
+**Test.** `Damage.OneFileThatCannotBeReachedHoldsUpNoRestart`, and the case `keepers/damaged_inode_stops_the_restart` with each of its seven files. All failed before. Only the case's `db` tests the trash.
 
 **Cost.** An etcd folder whose note of its version can't be looked up is read without that check.
 

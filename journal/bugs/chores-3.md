@@ -8,6 +8,6 @@
 
 **Fix.** `forget` makes a record for a keeper that the order waits for. It has no address, and the node may join again.
 
-**Test.** `Moving.AKeeperThatARestoreWaitsForCanBeForgottenThoughItHasNoRecord`, and the case `chores/unknown_keepers_cannot_be_forgotten`, which failed before.
+**Test.** `Moving.AKeeperThatARestoreWaitsForCanBeForgottenThoughItHasNoRecord`, and the case `keepers/unknown_keepers_cannot_be_forgotten`, which failed before.
 
 **Cost.** A field is appended to `RecordsHealth`.

@@ -10,4 +10,4 @@
 
 **Cost.** A derived job reads its replaced images. A plain array that takes a flipped image's place now raises `orientation` also where the grid is stated.
 
-**Test.** `test_derived_jobs_keep_the_image_that_turns_their_mask` in `tests/python/test_one_meaning.py`; the case `clients/function_mirrors_the_mask`.
+**Test.** `test_derived_jobs_keep_the_image_that_turns_their_mask` in `tests/python/test_one_meaning.py`; the case `python/function_mirrors_the_mask`.

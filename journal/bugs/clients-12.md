@@ -8,4 +8,4 @@
 
 **Fix.** A matrix is saved as HDF5, with its headings as labels. So is any array with axes or attributes, which before was not saved at all. Tables of points stay CSV.
 
-**Test.** `test_traces_go_to_their_receivers_in_every_form` in `tests/python/test_one_meaning.py`; the case `clients/saved_table_gains_a_row`.
+**Test.** `test_traces_go_to_their_receivers_in_every_form` in `tests/python/test_one_meaning.py`; the case `files/saved_table_gains_a_row`.

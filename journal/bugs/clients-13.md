@@ -10,4 +10,4 @@
 
 **Cost.** The arrays live as long as the future.
 
-**Test.** `test_a_futures_result_has_its_inputs_or_says_so` in `tests/python/test_one_meaning.py`; the case `clients/futures_result_loses_its_inputs`.
+**Test.** `test_a_futures_result_has_its_inputs_or_says_so` in `tests/python/test_one_meaning.py`; the case `python/futures_result_loses_its_inputs`.

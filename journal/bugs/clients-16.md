@@ -8,4 +8,4 @@
 
 **Fix.** Each is heard in its key's place. Only a new image as the mask drops the old mask: a plain one may have been made from it.
 
-**Test.** `test_a_replaced_image_is_heard_before_later_ones` in `tests/python/test_one_meaning.py`; the case `clients/replace_moves_the_grid`.
+**Test.** `test_a_replaced_image_is_heard_before_later_ones` in `tests/python/test_one_meaning.py`; the case `continued_jobs/replace_moves_the_grid_again`.

@@ -12,4 +12,4 @@
 
 **Left.** If the user's own mapping is cut short during a read, the program still gets SIGBUS, as NumPy would.
 
-**Test.** `test_a_mapped_array_that_changes_is_refused` in `tests/python/test_one_meaning.py`; the case `clients/mapped_input_changes_unnoticed`.
+**Test.** `test_a_mapped_array_that_changes_is_refused` in `tests/python/test_one_meaning.py`; the case `python/mapped_input_changes_unnoticed`.

@@ -11,4 +11,4 @@ Named axes are read again once the grid is known, so `job.json` reads them alike
 
 **Left.** Once xarray has unpacked a variable with no `_FillValue`, netCDF's default fill in it was an ordinary number: see labels-7.
 
-**Test.** `test_a_field_means_the_same_in_every_form` in `tests/python/test_one_meaning.py`; the case `clients/arrays_in_memory_lose_their_attributes`.
+**Test.** `test_a_field_means_the_same_in_every_form` in `tests/python/test_one_meaning.py`; the case `files/arrays_in_memory_lose_their_attributes`.

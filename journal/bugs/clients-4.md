@@ -8,4 +8,4 @@
 
 **Fix.** The engine's reader puts the axes in place first. Coordinates that are not the grid's are refused.
 
-**Test.** `test_a_function_lays_a_profile_along_its_axis` in `tests/python/test_one_meaning.py`; the case `clients/named_profile_goes_along_z`.
+**Test.** `test_a_function_lays_a_profile_along_its_axis` in `tests/python/test_one_meaning.py`; the case `files/named_profile_goes_along_z`.

@@ -8,6 +8,6 @@
 
 **Fix.** `units` is raised if the limbs' electrodes of a twelve-lead ECG span less than the tissue, or if all electrodes are over 2 m from it.
 
-**Test.** `test_an_ecgs_electrodes_in_other_units` in `tests/doubts/test_other_recordings.py`, and `clinic/ecg_electrodes_in_other_units`.
+**Test.** `test_an_ecgs_electrodes_in_other_units` in `tests/doubts/test_other_recordings.py`, and `files/ecg_electrodes_in_other_units`.
 
 **Cost.** None.

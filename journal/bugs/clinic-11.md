@@ -8,6 +8,6 @@
 
 **Fix.** A continued site carries the key with it, and is held once it is placed (`setup/sites/first_sources`). With the same recording, no sites are sought again unless `sites` asks for more. With another recording they are, since it may be another beat's: one that is found where it was is held, and a note names any that is not taken up.
 
-**Test.** `test_a_found_site_stays_once_it_is_pinned`, and `clinic/pinned_fit_moves_found_sites`.
+**Test.** `test_a_found_site_stays_once_it_is_pinned`, and `continued_jobs/pinned_fit_moves_found_sites`.
 
 **Cost.** None.

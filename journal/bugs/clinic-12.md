@@ -8,6 +8,6 @@
 
 **Fix.** It asks each kind of recorded time whether it may be of the later wave, also after an initial state. Durations always may. The cure names `initial_from`.
 
-**Test.** `test_later_times_may_be_of_a_trains_last_wave` in `tests/doubts/test_other_recordings.py`, and `clinic/paced_durations_meet_the_first_beat`.
+**Test.** `test_later_times_may_be_of_a_trains_last_wave` in `tests/doubts/test_other_recordings.py`, and `durations/paced_durations_meet_the_first_beat`.
 
 **Cost.** Durations of a train's first wave, with no activation times beside them, need the doubt accepted.

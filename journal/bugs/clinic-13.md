@@ -8,6 +8,6 @@
 
 **Fix.** Repolarisation has its own table and chart, and that cell is empty.
 
-**Test.** `test_the_report_has_the_durations_residual_and_lends_no_trust`, and `clinic/report_gives_durations_no_residual`.
+**Test.** `test_the_report_has_the_durations_residual_and_lends_no_trust`, and `durations/report_gives_durations_no_residual`.
 
 **Cost.** None.

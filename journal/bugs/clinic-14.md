@@ -8,6 +8,6 @@
 
 **Fix.** `doubt_repolarisation_units` runs for every kind of job. It also doubts points that crowd round 0, and would fill the grid at 10 or 1,000 times their positions.
 
-**Test.** `test_later_times_in_other_units` in `tests/doubts/test_other_recordings.py`, and `clinic/durations_in_other_units`.
+**Test.** `test_later_times_in_other_units` in `tests/doubts/test_other_recordings.py`, and `files/durations_in_other_units`.
 
 **Cost.** A small array that truly lies next to 0, with no activation times, needs the doubt accepted.

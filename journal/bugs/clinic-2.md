@@ -20,7 +20,7 @@ The table has the RMS error of the field's logarithm on the case's sheet, after 
 
 Seeds 0 to 3 of `bench/fit_signals.py`, unipolar and bipolar, keep their overlap and their error to 0.01.
 
-**Test.** `test_signals_that_begin_before_the_beat_delay_its_site_and_not_its_front`, and `clinic/ecg_lead_in_makes_a_scar`.
+**Test.** `test_signals_that_begin_before_the_beat_delay_its_site_and_not_its_front`, and `signals/ecg_lead_in_makes_a_scar`.
 
 **Cost.** Such fits have other bits, and one more unknown for each beat.
 

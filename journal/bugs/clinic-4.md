@@ -8,6 +8,6 @@
 
 **Fix.** Each check of points is written once, and `on_points` makes it for both kinds. Durations may truly be uniform, so their residual fails by its spread only if it is also over 3% of them. `fit.noise` is theirs if no beat has times, as in the objective.
 
-**Test.** `Verdict.EachCheckOfPointsIsMadeForRepolarisationToo`, `Verdict.DurationsMayBeUniformAndHaveANoiseOfTheirOwn`, and `clinic/durations_skip_the_verdict`.
+**Test.** `Verdict.EachCheckOfPointsIsMadeForRepolarisationToo`, `Verdict.DurationsMayBeUniformAndHaveANoiseOfTheirOwn`, and `durations/durations_skip_the_verdict`.
 
 **Cost.** Nothing tells shuffled durations from uniform ones with as much noise. So above 3% of noise those need `fit.noise`, and below it shuffled ones pass.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a field is not among the fitted ones. Its picture's title says that it is held, and that the earlier report has its trust.
 
-**Test.** `test_the_report_has_the_durations_residual_and_lends_no_trust`, and `clinic/report_lends_trust_to_held_fields`.
+**Test.** `test_the_report_has_the_durations_residual_and_lends_no_trust`, and `fits/report_lends_trust_to_held_fields`.
 
 **Cost.** None. The earlier trust is not carried along.

@@ -8,6 +8,6 @@
 
 **Fix.** Each entry in [one list of recordings](../earned-trust.md) has its own. The interval is now 1.08 of the true one.
 
-**Test.** `test_error_bars_give_durations_their_own_noise`, and `clinic/duration_bars_take_the_times_noise`.
+**Test.** `test_error_bars_give_durations_their_own_noise`, and `durations/duration_bars_take_the_times_noise`.
 
 **Cost.** One command has a number for each kind.

@@ -8,7 +8,7 @@
 
 **Fix.** The verdict and `signal_correlation` take the residual before smoothing. The regulariser's weight keeps the smoothed one, so no field changes.
 
-**Test.** `test_smoothing_does_not_make_white_noise_a_pattern`, and `clinic/smoothed_signals_never_converge`.
+**Test.** `test_smoothing_does_not_make_white_noise_a_pattern`, and `signals/smoothed_signals_never_converge`.
 
 **Cost.** A beat's saved findings have two more fields. Older ones are judged as before.
 

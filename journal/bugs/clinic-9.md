@@ -10,6 +10,6 @@
 
 A first version rated only that part. A patch of 16 mm, which is found, then had 0.44, and the report would have greyed it. Now it has 0.59.
 
-**Test.** `test_a_patch_that_the_coupling_hides_is_not_trusted`, and `clinic/unresolved_tau_close_is_trusted`.
+**Test.** `test_a_patch_that_the_coupling_hides_is_not_trusted`, and `durations/unresolved_tau_close_is_trusted`.
 
 **Cost.** A blur and a saved register for each such field. Trust does not know the truth, so sparse durations over smooth tissue also fall from 1 to between 0.55 and 0.9. Maps keep theirs.

@@ -8,6 +8,6 @@
 
 **Fix.** No such label scales or refuses anything. It raises `units` if its unit is of the right kind and would change the values. Beyond a single column, only a unit in brackets counts, and no bare `V`.
 
-**Test.** `test_a_selections_label_is_no_unit` in `tests/signals/test_lead_statements.py`, and `columns/label_of_a_selection_is_taken_for_a_unit`.
+**Test.** `test_a_selections_label_is_no_unit` in `tests/signals/test_lead_statements.py`, and `files/label_of_a_selection_is_taken_for_a_unit`.
 
 **Cost.** A single trace labelled `after UV` needs its unit stated, or the doubt accepted.

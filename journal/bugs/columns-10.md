@@ -6,4 +6,4 @@
 
 **Fix.** The search was only cut short: it converges to 0.98 of the truth after 110 iterations. A fit to a heart's signals or traces has 200 by default. An acoustic fit keeps 50, since it has no starts to trade for speed.
 
-**Test.** `columns/two_right_starts_make_up_for_a_fast_guess`, and `tests/signals/test_lead_fits.py`.
+**Test.** `sites/two_right_starts_make_up_for_a_fast_guess`, and `tests/signals/test_lead_fits.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The name is never used. It raises `units`, and the values are taken as they stand if that is accepted. `attrs["units"]` settles it.
 
-**Test.** `test_a_picked_leads_unit_is_a_doubt_until_it_is_stated` in `tests/signals/test_lead_statements.py`, and `columns/converted_series_is_converted_again`.
+**Test.** `test_a_picked_leads_unit_is_a_doubt_until_it_is_stated` in `tests/signals/test_lead_statements.py`, and `files/converted_series_is_converted_again`.
 
 **Cost.** A program that converts such a column itself must state the unit, or rename the Series.

@@ -8,7 +8,7 @@
 
 **Fix.** The fitted conductivities are kept, and multiplied by the ratio of the job's own conversions at the two steps.
 
-**Test.** `test_another_step_keeps_the_fitted_velocities` for the factor, and `columns/other_step_opens_a_fitted_scar` for the scar.
+**Test.** `test_another_step_keeps_the_fitted_velocities` for the factor, and `continued_jobs/other_step_opens_a_fitted_scar` for the scar.
 
 **Cost.** The conversion runs twice.
 

@@ -8,8 +8,8 @@
 
 **Fix.** They are always converted for rested cells.
 
-**Test.** `test_tired_cells_are_doubted_and_change_no_conductivity`, and `columns/fit_of_a_premature_beat_is_not_repeated`.
+**Test.** `test_tired_cells_are_doubted_and_change_no_conductivity`, and `continued_jobs/fit_of_a_premature_beat_is_not_repeated`.
 
 **Cost.** None.
 
-**Through `initial`,** such an S2 still raised `rested-velocity`, since plain arrays do not say what made them. `final_state()` of a run in m/s now notes its arrays, and the doubt is then a note, as with `initial_from`. `test_a_final_state_goes_on_in_the_velocities_that_made_it` and `columns/final_state_in_python_changes_the_tissue` show it.
+**Through `initial`,** such an S2 still raised `rested-velocity`, since plain arrays do not say what made them. `final_state()` of a run in m/s now notes its arrays, and the doubt is then a note, as with `initial_from`. `test_a_final_state_goes_on_in_the_velocities_that_made_it` and `python/final_state_in_python_changes_the_tissue` show it.

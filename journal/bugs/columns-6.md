@@ -10,6 +10,6 @@
 
 The same tester saw `unknown-flags` for sound columns. Blanks and dashes alone are now no marks, and `depth`, `polarity`, `cluster`, `session` and `trial` describe a point.
 
-**Test.** `test_other_figures_are_no_doubt`, `test_a_rate_that_may_be_anothers_can_be_accepted` and `test_a_unit_that_is_not_understood_is_a_doubt` in `tests/signals/test_lead_statements.py`, and `columns/plain_title_is_refused_for_its_sampling`.
+**Test.** `test_other_figures_are_no_doubt`, `test_a_rate_that_may_be_anothers_can_be_accepted` and `test_a_unit_that_is_not_understood_is_a_doubt` in `tests/signals/test_lead_statements.py`, and `files/plain_title_is_refused_for_its_sampling`.
 
 **Cost.** `Original sample rate: 2000 Hz` beside the true rate needs `clock` accepted.

@@ -8,6 +8,6 @@
 
 **Fix.** Nodes of a surface within 0.01 mm of each other are joined.
 
-**Test.** `test_a_seam_that_rounding_opened_is_no_gap` in `tests/python/test_mesh_reading.py`, and `columns/rounded_seam_is_taken_for_a_gap`.
+**Test.** `test_a_seam_that_rounding_opened_is_no_gap` in `tests/python/test_mesh_reading.py`, and `meshes/rounded_seam_is_taken_for_a_gap`.
 
 **Cost.** A narrower cut in such a surface is taken for a seam.

@@ -8,7 +8,7 @@
 
 **Fix.** They are compared by the loss that each would report as its result (`driver/program_starts`). That also holds for a search that ends by turning fibres.
 
-**Test.** `Signals.ASearchThatIsStoppedWhileItSmoothsThemGainsNothingByThat`, and `crowd/stop_returns_the_worse_search`.
+**Test.** `Signals.ASearchThatIsStoppedWhileItSmoothsThemGainsNothingByThat`, and `fits/stop_returns_the_worse_search`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `placement/leeway` finds the jobs that really keep the waiting one out, by planning it without some. A job passes only if those were running when the wait began, or have twice its work. No estimate of time enters that bound. A job of any length starts in memory that the waiting one will not use. Among equal users, the one who has waited longest goes first.
 
-**Tests.** `Passing.*`, and `SharedCluster.AJobThatNeedsAllMemoryStartsAmidAStreamOfOthers` under `tests/sim/sharing_audit`. They run on a simulated clock, and always fail without the fix. The case is `crowd/later_jobs_pass_a_waiting_user_for_ever`.
+**Tests.** `Passing.*`, and `SharedCluster.AJobThatNeedsAllMemoryStartsAmidAStreamOfOthers` under `tests/sim/sharing_audit`. They run on a simulated clock, and always fail without the fix. The case is `sharing/later_jobs_pass_a_waiting_user_for_ever`.
 
 **Cost.** Nodes stand idle while the last passers end. For n running jobs, the first job that waits for memory is planned about 2 log n times more in each pass.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Only a wait for the user's turn does that. A job that lacks memory holds back its own queue alone, for large jobs too. Other queues' jobs pass it as another user's would ([crowd-2](crowd-2.md)).
 
-**Test.** `Passing.IsOpenToTheUsersOtherQueues`, and `crowd/tiny_job_waits_behind_another_queue`.
+**Test.** `Passing.IsOpenToTheUsersOtherQueues`, and `sharing/tiny_job_waits_behind_another_queue`.
 
 **Cost.** The first job of each queue is planned, within the tenth of the leader's time that jobs which wait for nodes already had. One that can't start is looked at again after a second or more.

@@ -8,7 +8,7 @@
 
 **Fix.** A small job passes whenever large ones keep the waiting job out, whatever time they seem to have left. Searches after the third share one more part of the progress, each adding less than the last.
 
-**Tests.** `Passing.IsOpenToSmallJobsWhileALargeOneOnlySeemsToBeDone`, `Starts.EverySearchAddsToTheProgressAndNoneCompletesItEarly`, and `crowd/small_job_waits_for_a_fit_at_100_percent`.
+**Tests.** `Passing.IsOpenToSmallJobsWhileALargeOneOnlySeemsToBeDone`, `Starts.EverySearchAddsToTheProgressAndNoneCompletesItEarly`, and `sharing/small_job_waits_for_a_fit_at_100_percent`.
 
 **Cost.** The waiting job may start later by one small job's run. The progress of a fit with several beats in doubt leaps if three searches were enough.
 

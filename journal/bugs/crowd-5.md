@@ -8,7 +8,7 @@
 
 **Fix.** The scheduler notes for whom a job gave up memory. Once that job no longer waits, and the free memory would halve the giver's work, the giver restarts with it. Large jobs keep off its nodes until then, for a minute at most. Of several givers, each but the last takes half of what is spare.
 
-**Test.** `Sharing.JobsThatGaveUpNearlyAllMemoryGetItBackBeforeALargeJobStarts`, and `crowd/squeezed_fits_stand_still`, where the fits now make 3, 6 and 0 evaluations. One run, on three cores that several test suites shared, reached the time limit at 2, 1 and 0, and so failed.
+**Test.** `Sharing.JobsThatGaveUpNearlyAllMemoryGetItBackBeforeALargeJobStarts`, and `sharing/squeezed_fits_stand_still`, where the fits now make 3, 6 and 0 evaluations. One run, on three cores that several test suites shared, reached the time limit at 2, 1 and 0, and so failed.
 
 **A second fix.** The case still failed in some runs on busy cores. In a trace of one, the third fit started while both givers were on their way to the save at which they would take their memory back. Small jobs were exempt from waiting for that, and a job is small by its estimated work, whatever its memory. The givers restarted with almost none, reversed one round a second, and had used up their one claim.
 Now a small job is exempt only if it fits in the memory that large jobs leave for small ones. And a giver that restarts while the taker still runs keeps its claim. `Sharing.AJobThatIsSmallOnlyInItsWorkTakesNoMemoryThatIsOwed` fails without the first of these.

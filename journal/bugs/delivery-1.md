@@ -10,4 +10,4 @@
 
 **Cost.** In an outage with a silent node, a client may notice its end 2 s later.
 
-**Test.** `tests/cluster/test_far_nodes.py`; the case `delivery/near_node_without_a_leader_wins_every_race`.
+**Test.** `tests/cluster/test_far_nodes.py`; the case `nodes/near_node_without_a_leader_wins_every_race`.

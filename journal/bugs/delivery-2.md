@@ -8,4 +8,4 @@
 
 **Fix.** The pickle leaves such values out, and only a use of that input is refused.
 
-**Test.** `test_a_mapped_array_that_changes_is_refused`; the case `delivery/future_needs_its_mapped_input`.
+**Test.** `test_a_mapped_array_that_changes_is_refused`; the case `python/future_needs_its_mapped_input`.

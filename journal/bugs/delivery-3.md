@@ -8,4 +8,4 @@
 
 **Fix.** The group may change if it has no rights of its own.
 
-**Test.** `test_the_files_owner_revokes_though_its_group_is_anothers`; the case `delivery/owner_cannot_revoke`.
+**Test.** `test_the_files_owner_revokes_though_its_group_is_anothers`; the case `access/owner_cannot_revoke`.

@@ -41,7 +41,7 @@ The case's disc now has a scale of 0.91 to 0.95.
 
 Also tried, in NumPy: doubting the speed where the times' residuals are patterned, or near steps of `tau_close`. True scars leave as much pattern, and a ramp has no steps.
 
-**Test.** `test_short_durations_make_no_slow_tissue`, and `desks/short_durations_dig_a_false_scar`.
+**Test.** `test_short_durations_make_no_slow_tissue`, and `durations/short_durations_dig_a_false_scar`.
 
 **Cost.** Such a fit has another loss, and a stated weight over 0.1 is lowered too.
 Durations that are far more exact than the times no longer sharpen a scar. With 0.3 ms beside 2 ms, the fields were as good, but the durations' residuals failed the verdict. Leaving the times' pull out of the weight of `tau_close` did not help.

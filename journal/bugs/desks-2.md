@@ -1,6 +1,6 @@
 # desks-2: a patch that is smoothed away was trusted
 
-**Found** by a tester (a model). With a map of durations, a disc of 4 mm with a `tau_close` of 75 ms is fitted as 128, with a trust of 0.94 and "Converged". The case is `desks/smoothed_away_patch_is_trusted`.
+**Found** by a tester (a model). With a map of durations, a disc of 4 mm with a `tau_close` of 75 ms is fitted as 128, with a trust of 0.94 and "Converged". The case is `fits/smoothed_away_patch_is_trusted`.
 
 **Cause.** Neighbours repolarise together, so a wide, shallow change does nearly what the patch does, and the regulariser prefers it. Trust asks only whether the difference would show above the noise.
 
@@ -34,7 +34,7 @@ A flattened patch leaves its sign in the residuals: 2 ms over a few square milli
 
 None of 72 fits to pure noise was doubted: sheets, a lattice, a slab and a tube, with maps, weights, uneven noise, heavy tails, electrodes and a late clock.
 
-**Test.** `test_a_flattened_patch_has_half_the_trust`, and `desks/smoothed_away_patch_is_trusted`.
+**Test.** `test_a_flattened_patch_has_half_the_trust`, and `fits/smoothed_away_patch_is_trusted`.
 
 **Cost.** A short patch of up to about 10 mm has half the trust even if it was found well, since the residuals show that the regulariser pulls, and not how far. Such fits end with 36 more blurs.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The cut mask is checked too, against the surface without its bath. So the spacing shrinks until the line is kept. Leaving the bath out from the start would have let the thickness close wider lines, which are kept today.
 
-**Test.** `desks/line_of_bath_in_a_surface_conducts`, which is in the quick set, and failed before.
+**Test.** `meshes/line_of_bath_in_a_surface_conducts`, which is in the quick set, and failed before.
 
 **Cost.** Such a mesh gets a finer grid, or is refused.
 

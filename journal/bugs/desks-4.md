@@ -8,6 +8,6 @@
 
 **Fix.** The name of a file, a member, a Series, an xarray or an HDF5 dataset is too.
 
-**Test.** `test_so_do_maps_that_are_called_so`, and `desks/map_called_apd50_is_taken_for_apd90`, which is in the quick set, and failed before.
+**Test.** `test_so_do_maps_that_are_called_so`, and `files/map_called_apd50_is_taken_for_apd90`, which is in the quick set, and failed before.
 
 **Cost.** A file such as `apd_20.npy`, for the twentieth heart, needs `units` accepted.

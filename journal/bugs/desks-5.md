@@ -8,6 +8,6 @@
 
 **Fix.** A surface's are too.
 
-**Test.** `desks/bath_of_a_surface_gets_times`, which is in the quick set, and failed before.
+**Test.** `meshes/bath_of_a_surface_gets_times`, which is in the quick set, and failed before.
 
 **Cost.** None.

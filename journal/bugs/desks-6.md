@@ -8,6 +8,6 @@
 
 **Fix.** They use the functions of activation's marks.
 
-**Test.** `desks/report_shows_dropped_durations_as_fitted`, which is in the quick set, and failed before.
+**Test.** `durations/report_shows_dropped_durations_as_fitted`, which is in the quick set, and failed before.
 
 **Cost.** None.

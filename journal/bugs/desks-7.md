@@ -8,6 +8,6 @@
 
 **Fix.** Repolarisation and durations do too.
 
-**Test.** `desks/carp_repolarisation_has_nan`, which is in the quick set, and failed before.
+**Test.** `meshes/carp_repolarisation_has_nan`, which is in the quick set, and failed before.
 
 **Cost.** None.

@@ -18,7 +18,7 @@
 | 220, cut off or whole | 5% | 150 | 0 |
 | 100 | 6% | 150 | 0 |
 
-**Test.** `test_signals_fix_the_level_only_if_they_have_the_fitted_t_wave`, and `dials/signals_before_the_t_wave_vouch_for_a_guess`.
+**Test.** `test_signals_fix_the_level_only_if_they_have_the_fitted_t_wave`, and `durations/signals_before_the_t_wave_vouch_for_a_guess`.
 
 **Cost.** One more op in the protocol (`MatchRows`). A T wave that is lost in the noise vouches for nothing.
 

@@ -9,7 +9,7 @@
 **Fix.** The cap has become a default, which the keys alone decide (`lower_default_repolarisation_weights`). It is 0.1 if a beat has activation times, `fit.parameters` names both a field of conduction and another, and there are no regions. It holds for a fit, its function and any job with `continue_from`.
 A stated weight stays. `Repolarisation::is_lowered` keeps the default out of the verdict's allowance for `fit.noise`.
 
-**Test.** `test_a_fit_and_its_function_weigh_durations_alike`, and `dials/function_is_not_the_misfit_of_durations`.
+**Test.** `test_a_fit_and_its_function_weigh_durations_alike`, and `python/function_is_not_the_misfit_of_durations`.
 
 **Cost.** Whether a cell's parameter quickens the front is found only while a fit is prepared. So `tau_in` now counts as "another": beside `scale` it gets 0.1, and beside `tau_close` 1.
 

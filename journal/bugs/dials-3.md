@@ -8,4 +8,4 @@
 
 **Fix.** That of [dials-2](dials-2.md), whose default does not depend on the regulariser.
 
-**Test.** `test_a_fit_and_its_function_weigh_durations_alike`, and `dials/smoothness_changes_the_misfit_of_durations`.
+**Test.** `test_a_fit_and_its_function_weigh_durations_alike`, and `durations/smoothness_changes_the_misfit_of_durations`.

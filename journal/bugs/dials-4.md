@@ -8,7 +8,7 @@
 
 **Fix.** A multiple is a doubt after any label that states a unit. So is a heading's unit that ends in V and can't be converted. Any punctuation may follow a prefix.
 
-**Test.** `test_a_prefix_counts_however_it_is_joined`, `test_a_multiple_of_a_unit_is_a_doubt`, and `dials/stated_units_are_taken_for_millivolts`.
+**Test.** `test_a_prefix_counts_however_it_is_joined`, `test_a_multiple_of_a_unit_is_a_doubt`, and `files/stated_units_are_taken_for_millivolts`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It compares its value.
 
-**Test.** `test_a_multiple_of_a_unit_is_a_doubt`, and `dials/title_of_one_millivolt_is_refused`.
+**Test.** `test_a_multiple_of_a_unit_is_a_doubt`, and `files/title_of_one_millivolt_is_refused`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Not tried.** Counting only bath that touches both pieces, or the joint.
 
-**Test.** `dials/hole_beside_a_seam_is_refused`.
+**Test.** `meshes/hole_beside_a_seam_is_refused`.

@@ -14,4 +14,4 @@
 
 **A second fix.** Such a field in Python's memory still made another job. Its recorded hash leaves out its axes' names and coordinates, so trusting that could return another job's result.
 A job now records a hash of its lead fields' pieces before their constants are taken off, as `inputs.lead_fields`. The earlier job is the same if its stored pieces have that hash. That costs one more hash of each piece.
-`Stored.SoMayOneInMemoryWhosePiecesWereTheStoredOnes` shows it, and `digits/key_of_a_lead_field_in_memory_is_lost`, which failed before. With a field that is 1.4% smaller, that case's key is still refused.
+`Stored.SoMayOneInMemoryWhosePiecesWereTheStoredOnes` shows it, and `files/key_of_a_lead_field_in_memory_is_lost`, which failed before. With a field that is 1.4% smaller, that case's key is still refused.

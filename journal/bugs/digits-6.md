@@ -8,6 +8,6 @@
 
 **Fix.** `setup/cutters/lead_constants` takes one off each island of active elements. The case is now 2e-15 from the reference.
 
-**Test.** `test_each_piece_of_tissue_may_have_a_constant_of_its_own`, which was 1e-9 off, and `digits/constant_of_one_piece_still_costs_digits`.
+**Test.** `test_each_piece_of_tissue_may_have_a_constant_of_its_own`, which was 1e-9 off, and `gradients/constant_of_one_piece_still_costs_digits`.
 
 **Cost.** A job with given lead fields finds its islands once. With several pieces its input has other hashes than before, so [digits-1](digits-1.md) also meets a field in Python's memory that has one sign on one piece.

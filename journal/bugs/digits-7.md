@@ -28,7 +28,7 @@ So a sound fix needs both pulses for good: a mark in each source, in stored jobs
 
 **Not built.** Giving the early charge in the step of the start, wherever that lies, would make the loss jump as a fit moves the start.
 
-**Test.** `digits/split_run_with_a_prompt_source_differs`.
+**Test.** `gradients/split_run_with_a_prompt_source_differs`.
 
 ## The fix
 The third attempt is the second one's pulse, with a mark in each source (`model::Pulse`). A stored source decodes as `leaking`, so stored fits keep their objective and their archives' keys. A result writes `pulse = "contained"` for a new source and nothing for an old one. So a source keeps its pulse through `continue_from`, through Python's functions, and when a user copies it from `sources` into a job. A mark for the whole job, by the numerics that settled it, would have lost the last two.

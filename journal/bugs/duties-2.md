@@ -11,6 +11,6 @@ A keeper that waits for a silent one also asks one other listed node every 2 s, 
 
 That alone still hung in 3 of 8 runs where two keepers swapped addresses while the leader ran on: without a quorum it gave both a view with the former addresses. So a keeper that a view has placed is also asked, as a twin, where it was seen.
 
-**Test.** `Surveys.*`, and the case `duties/two_moved_keepers_never_meet`. Also tried on the real programs: two keepers swap addresses while the third runs on, as leader or not, and all three keepers of four machines move.
+**Test.** `Surveys.*`, and the case `keepers/two_moved_keepers_never_meet`. Also tried on the real programs: two keepers swap addresses while the third runs on, as leader or not, and all three keepers of four machines move.
 
 **Cost.** A few bytes in each question. **Left.** If no listed node runs at its listed address, `cluster.toml` must be brought up to date. A node that waits for another to found still says only that the records are restarting.

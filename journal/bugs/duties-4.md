@@ -11,7 +11,7 @@ The rules for trusting a disk are unchanged: if the old machine is there well be
 
 Answering both would not have been enough: a keeper that hears the old machine takes the new one's seat for ended, and gives up the founding.
 
-**Test.** `TwoOfOneName.*`, `Twins.WithoutAHolderEachIsAnsweredAndTheKeeperChoosesOne`, and the case `duties/old_machine_stops_the_restart`.
+**Test.** `TwoOfOneName.*`, `Twins.WithoutAHolderEachIsAnsweredAndTheKeeperChoosesOne`, and the case `keepers/old_machine_stops_the_restart`.
 
 **Cost.** None with one process for each name.
 

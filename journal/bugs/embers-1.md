@@ -10,7 +10,7 @@
 
 **Not chosen.** Blaming a node only if its peers' machines acknowledge nothing. A paused virtual machine acknowledges nothing either.
 
-**Test.** `StuckNode.IsNotLeftForWhatItMetWhileMostKeepersWerePaused`, and `embers/paused_peers_move_a_job_off_a_sound_node`, which failed in two runs of two, and holds in five of five.
+**Test.** `StuckNode.IsNotLeftForWhatItMetWhileMostKeepersWerePaused`, and `network/paused_peers_move_a_job_off_a_sound_node`, which failed in two runs of two, and holds in five of five.
 
 **Cost.** A node that is really cut off is left up to three limits later, if the lead has just changed or stood still. While the records keep stalling for 2 s, it is not left.
 

@@ -10,6 +10,6 @@
 
 **Considered.** A deadline that abandons the write under way. It would also cut off a large write to an archive that has just recovered.
 
-**Test.** `test_a_node_repeats_a_write_only_briefly`, and `errands/failing_bucket_outlasts_the_notice`.
+**Test.** `test_a_node_repeats_a_write_only_briefly`, and `archives/failing_bucket_outlasts_the_notice`.
 
 **Cost.** Throttling that lasts more than a few seconds fails a write, which the leader repeats.

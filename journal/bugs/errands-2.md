@@ -8,6 +8,6 @@
 
 **Fix.** It is passed over only for a lasting refusal, such as that of cold storage. Any other error refuses the run, as in 0.4.0.
 
-**Test.** `test_no_fit_starts_afresh_for_an_error_that_may_pass`, and `errands/one_failed_read_restarts_an_upgraded_fit`.
+**Test.** `test_no_fit_starts_afresh_for_an_error_that_may_pass`, and `upgrades/one_failed_read_restarts_an_upgraded_fit`.
 
 **Cost.** An I/O error in another job's folder refuses a new fit.

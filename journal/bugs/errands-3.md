@@ -8,4 +8,4 @@
 
 **Fix.** Each round tries the asked place first.
 
-**Test.** `test_a_failed_save_is_tried_again_while_no_other_place_lasts`, and `errands/python_waits_though_there_is_room`.
+**Test.** `test_a_failed_save_is_tried_again_while_no_other_place_lasts`, and `archives/python_waits_though_there_is_room`.

@@ -8,6 +8,6 @@
 
 **Fix.** It counts if the archive has the result.
 
-**Test.** `test_the_command_does_not_wait_if_the_archive_has_the_result`, and `errands/lasting_tmpdir_holds_the_allocation`.
+**Test.** `test_the_command_does_not_wait_if_the_archive_has_the_result`, and `slurm/lasting_tmpdir_holds_the_allocation`.
 
 **Left.** Without an archive it still waits until `--out` is free. Nothing tells a lasting TMPDIR from one that goes, and a wait is better than a loss.

@@ -8,6 +8,6 @@
 
 **Fix.** A job that has missed a piece for 10 s seeks its inputs and its iteration on the nodes, and takes from its archive what they lack (`ArchivedJob::seek_lost`).
 
-**Test.** `Archives.ALastingClusterTakesLostInputsAndALostIterationFromIt`, and `errands/job_waits_for_an_archived_input`.
+**Test.** `Archives.ALastingClusterTakesLostInputsAndALostIterationFromIt`, and `archives/job_waits_for_an_archived_input`.
 
 **Cost.** One search every 10 s while a job misses a piece.

@@ -8,4 +8,4 @@
 
 **Fix.** Tries are counted, not timed. See [errands-1](errands-1.md).
 
-**Test.** `test_a_request_that_goes_silent_is_repeated`, and `errands/one_silent_connection_refuses_a_run`.
+**Test.** `test_a_request_that_goes_silent_is_repeated`, and `archives/one_silent_connection_refuses_a_run`.

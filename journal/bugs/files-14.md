@@ -8,4 +8,4 @@
 
 **Fix.** An element whose faces' normals oppose is put in VTK's order.
 
-**Test.** `test_hexahedra_are_read_and_the_bath_stays_one` in `tests/python/test_mesh_reading.py`; the case `files/carp_hexahedra`.
+**Test.** `test_hexahedra_are_read_and_the_bath_stays_one` in `tests/python/test_mesh_reading.py`; the case `meshes/carp_hexahedra`.

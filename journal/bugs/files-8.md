@@ -8,7 +8,7 @@
 
 **Fix.** `_mesh_vtk.py` checks the length that a file declares, and has a child process read it first. Any message or crash refuses it. Text must end its last line, also openCARP's.
 
-**Test.** `test_a_cut_off_mesh_gives_the_clean_case_or_is_refused` in `tests/python/test_mesh_reading.py`; the case `files/cut_off_mesh`.
+**Test.** `test_a_cut_off_mesh_gives_the_clean_case_or_is_refused` in `tests/python/test_mesh_reading.py`; the case `meshes/cut_off_mesh`.
 
 **Cost.** A mesh is read twice, and a process is started.
 

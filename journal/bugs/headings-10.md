@@ -8,8 +8,8 @@
 
 **Fix.** 4fafbbb mended the axes. Numbers that start again within the labels no longer count as ids.
 
-**Test.** `headings/remarks_refuse_sound_arrays`.
+**Test.** `files/remarks_refuse_sound_arrays`.
 
 **Cost.** None.
 
-**Left.** [The rule for labels](../labels-rule.md) at first took those traces in order, which caused [labels-17](labels-17.md). The input is ambiguous, and is refused again. `headings/ids_in_labels_pass_for_poles` gives the same labels and ids with the traces in another order, so no reader can satisfy both cases.
+**Left.** [The rule for labels](../labels-rule.md) at first took those traces in order, which caused [labels-17](labels-17.md). The input is ambiguous, and is refused again. `files/ids_in_labels_pass_for_poles` gives the same labels and ids with the traces in another order, so no reader can satisfy both cases.

@@ -8,4 +8,4 @@
 
 **Fix.** `inputs.model_versions` has it, and another is refused. A `job.json` of 0.2.0 has none, and still runs.
 
-**Test.** `test_a_settled_job_keeps_to_its_models_version` in `tests/python/test_one_meaning.py`; the case `hints/settled_job_takes_another_plug_in`.
+**Test.** `test_a_settled_job_keeps_to_its_models_version` in `tests/python/test_one_meaning.py`; the case `models/settled_job_takes_another_plug_in`.

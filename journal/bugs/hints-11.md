@@ -8,4 +8,4 @@
 
 **Fix.** A quoted cell is refused if it runs over lines and holds three cells of numbers, or if it is only the delimiter, as two marks side by side make it.
 
-**Test.** `test_what_has_two_readings_is_refused` in `tests/formats/test_understood_tables.py`; the case `hints/ditto_marks_swallow_electrodes`.
+**Test.** `test_what_has_two_readings_is_refused` in `tests/formats/test_understood_tables.py`; the case `files/ditto_marks_swallow_electrodes`.

@@ -8,4 +8,4 @@
 
 **Fix.** The stream is read to its end.
 
-**Test.** `test_a_checksum_far_beyond_the_values_is_compared` in `tests/formats/test_understood_files.py`; the case `hints/flipped_bit_shortens_an_image`.
+**Test.** `test_a_checksum_far_beyond_the_values_is_compared` in `tests/formats/test_understood_files.py`; the case `flipped_bits/flipped_bit_shortens_an_image`.

@@ -8,4 +8,4 @@
 
 **Fix.** A memo is never emptied. Each evaluation takes the latest, which is a new one if a file has changed, so a stale value can only go into a dead memo.
 
-**Test.** `ChangedFile.LeavesNothingOfItselfToLaterEvaluations`; the cases `hints/threads_keep_a_stale_hash` and `leads/changed_file_passes_between_threads`.
+**Test.** `ChangedFile.LeavesNothingOfItselfToLaterEvaluations`; the cases `python/threads_keep_a_stale_hash` and `python/changed_file_passes_between_threads`.

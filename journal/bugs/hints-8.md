@@ -8,4 +8,4 @@
 
 **Fix.** `timed_points` refuses an unknown header, a first column that counts up, and a cut-off table, and applies the headings' unit.
 
-**Test.** `test_a_table_of_points_is_understood_or_refused` in `tests/python/test_mesh_reading.py`; the case `hints/to_grid_takes_ids_for_x`.
+**Test.** `test_a_table_of_points_is_understood_or_refused` in `tests/python/test_mesh_reading.py`; the case `meshes/to_grid_takes_ids_for_x`.

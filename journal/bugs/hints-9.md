@@ -10,4 +10,4 @@
 
 **Cost.** Jobs with such ties get other inputs than in 0.2.0.
 
-**Test.** `test_a_tie_between_voxels_does_not_follow_their_storage` in `tests/python/test_one_meaning.py`; the case `hints/flipped_image_is_another_tissue`.
+**Test.** `test_a_tie_between_voxels_does_not_follow_their_storage` in `tests/python/test_one_meaning.py`; the case `files/flipped_image_is_another_tissue`.

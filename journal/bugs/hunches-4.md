@@ -22,7 +22,7 @@
 
 **Rejected.** Settling it at the restore. Both users have been given the id by then, so either choice wrongs one.
 
-**Test.** `test_old_disks_give_no_id_twice_without_their_archive`, and `vault/restore_replaces_a_newer_job`. Two tests need an id that is given twice, and now take their snapshot before the cluster has an archive.
+**Test.** `test_old_disks_give_no_id_twice_without_their_archive`, and `archives/restore_replaces_a_newer_job`. Two tests need an id that is given twice, and now take their snapshot before the cluster has an archive.
 
 **Cost.** Ids jump by 500,000 to a million when an archive is taken away, or a new leader finds it emptied. One more field in the records.
 

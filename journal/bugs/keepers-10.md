@@ -9,7 +9,7 @@
 **Fix.** A keeper that has been silent or reading for a minute is passed over. One readable copy of the folder's identity is enough. A `records` that can't be listed counts as a damaged disk.
 I first thought of giving such a node a new folder. But after a passing error a lone keeper would then serve empty records.
 
-**Tests.** `Lines.FourAlsoRestartIfTheDiskOfTheFifthHangs`, `Damage.NorDoesTheWholeFolderOfTheRecords`, `test_one_identity_that_cannot_be_read_stops_no_node`, and the cases `records/hung_disk_of_one_of_five_stops_the_restart` and `chores/damaged_inode_stops_the_restart` with `owner` and `folder`.
+**Tests.** `Lines.FourAlsoRestartIfTheDiskOfTheFifthHangs`, `Damage.NorDoesTheWholeFolderOfTheRecords`, `test_one_identity_that_cannot_be_read_stops_no_node`, and the cases `keepers/hung_disk_of_one_of_five_stops_the_restart` and `keepers/damaged_inode_stops_the_restart` with `owner` and `folder`.
 
 **Cost.** A sound keeper that needs over a minute to read its records is passed over too, and new jobs then get high ids.
 

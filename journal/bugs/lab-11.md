@@ -8,6 +8,6 @@
 
 **Fix.** It has the engine check each mask, and goes on to the next spacing. The atrium now passes at 3 mm; at 2 and 2.5 `to-grid` refuses it, and names the cure.
 
-**Test.** `test_the_job_that_is_made_has_no_thin_tissue` in `tests/python/test_mesh_reading.py`; the case `lab/to_grid_makes_a_refused_job`.
+**Test.** `test_the_job_that_is_made_has_no_thin_tissue` in `tests/python/test_mesh_reading.py`; the case `meshes/to_grid_makes_a_refused_job`.
 
 **On the way.** With `accept = ["all"]` the engine looks for no doubt, so each is named.

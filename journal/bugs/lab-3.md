@@ -8,4 +8,4 @@
 
 **Fix.** Both share `inputs/walls`. A label 0 that under half of the cells have, all within 1.5 voxel diagonals of another label, raises `mask-values`.
 
-**Test.** `test_regions_of_wider_voxels_reach_the_walls` in `tests/formats/test_understood_files.py`; the case `lab/region_image_at_the_walls`.
+**Test.** `test_regions_of_wider_voxels_reach_the_walls` in `tests/formats/test_understood_files.py`; the case `fits/region_image_at_the_walls`.

@@ -6,6 +6,6 @@
 
 **Fix.** Any list of labels whose numbers are the receivers' ids in another order is refused, and not only the headings.
 
-**Test.** `headings/ids_in_labels_pass_for_poles`.
+**Test.** `files/ids_in_labels_pass_for_poles`.
 
 **Cost.** headings-10 is open again.

@@ -8,7 +8,7 @@
 
 **Fix.** A look whose write to the disk took over a second blames no leader. The guard needs two such looks in a row, since one may come just as a hang ends.
 
-**Test.** `GuardStory.ALeaderOfEtcdStaysIfItsDiskHangsAfterOneLookInVain`, which failed before, and `latches/disk_that_hangs_twice_costs_the_majority`. The limit of a second has no unit test.
+**Test.** `GuardStory.ALeaderOfEtcdStaysIfItsDiskHangsAfterOneLookInVain`, which failed before, and `keepers/disk_that_hangs_twice_costs_the_majority`. The limit of a second has no unit test.
 
 **Cost.** A leader that really gets nothing confirmed, on a disk that also takes over a second for each write, is left to the limit of 15 s for a quorum that does not form.
 

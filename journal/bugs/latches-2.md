@@ -8,6 +8,6 @@
 
 **Fix.** While a job is set aside, the leader looks only for what it cannot compute again.
 
-**Test.** `Sharing.SuchAJobGoesOnThoughItsLastSaveWasNeverShown`, which failed before, and `latches/job_that_ran_on_stays_refused_after_its_input_returns`.
+**Test.** `Sharing.SuchAJobGoesOnThoughItsLastSaveWasNeverShown`, which failed before, and `disks/job_that_ran_on_stays_refused_after_its_input_returns`.
 
 **Cost.** The shown step of such a job does not advance until it is no longer refused.

@@ -8,7 +8,7 @@
 
 **Fix.** A transaction that takes over 2 s counts as a standstill too. With a limit of up to 2 s it already did.
 
-**Test.** `StuckNode.TheLeadStandsStillInAPauseThatIsShorterThanItsLease`, which failed before, and `latches/short_pause_moves_a_job_under_a_long_silence_limit`.
+**Test.** `StuckNode.TheLeadStandsStillInAPauseThatIsShorterThanItsLease`, which failed before, and `network/short_pause_moves_a_job_under_a_long_silence_limit`.
 
 **Cost.** Under a long limit too, a node that is really cut off is not left while the records keep stalling for 2 s.
 

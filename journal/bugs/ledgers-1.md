@@ -8,6 +8,6 @@
 
 **Fix.** It asks that too. The job otherwise waits for more nodes, which also keeps dead nodes from being forgotten by time.
 
-**Test.** `Disks.ThatAQueuedJobWasTakenForAreAwaitedAfterTheirMachineIsForgotten`, and `ledgers/forgotten_disk_refuses_a_confirmed_job`.
+**Test.** `Disks.ThatAQueuedJobWasTakenForAreAwaitedAfterTheirMachineIsForgotten`, and `disks/forgotten_disk_refuses_a_confirmed_job`.
 
 **Cost.** If no successor comes, the job holds back its queue until it is cancelled.

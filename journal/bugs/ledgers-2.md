@@ -8,6 +8,6 @@
 
 **Fix.** With two zones or more, `holds` leaves out the largest zone where it left out the largest machine.
 
-**Test.** `Disks.OfTheSmallerZoneLimitWhatFits`, and `ledgers/movie_fills_the_smaller_zone`.
+**Test.** `Disks.OfTheSmallerZoneLimitWhatFits`, and `disks/movie_fills_the_smaller_zone`.
 
 **Cost.** While all zones but one are full, a new job waits to start. It used to compute, and then wait to save.

@@ -10,4 +10,4 @@
 
 **Not reached.** If the outage lasts until the program has ended, the job stays as `cancelled`. Only the cluster could remove it then.
 
-**Test.** `clients/outage_leaves_a_paused_job`.
+**Test.** `python/outage_leaves_a_paused_job`.

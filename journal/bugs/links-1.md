@@ -8,7 +8,7 @@
 
 **Fix.** `StallMeter` takes the time since each recent stall as a window. A node stalls if at least four stalls took two thirds of any. A stall counts for no more than the third longest, or 1.6 s, so that one or two long pauses still count for nothing. The leader takes the finding from any member.
 
-**Tests.** `HalfWorking.StallsOfSeveralSecondsAreFoundToo`, and `links/long_stalls_are_never_found`. `TwoLongPausesAmongBriefOnesAreNoReasonToAvoidANode` guards the other side.
+**Tests.** `HalfWorking.StallsOfSeveralSecondsAreFoundToo`, and `network/long_stalls_are_never_found`. `TwoLongPausesAmongBriefOnesAreNoReasonToAvoidANode` guards the other side.
 
 **Cost.** A node that is paused four times in close succession, three of them long, is avoided for a minute or two.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A node also reports the peer whose ghosts take longest on average. If that peer's job leaves its busiest node idle for 30% of the time, the leader holds a trial (`membership/link_trials`). Two witnesses each bounce a short probe 36 times off the suspect, and off another node of its job. The link is slow if the median of nine such laps is five times the other node's for both witnesses, and over 5 ms a trip. Busy cores delay both alike.
 
-**Tests.** `SlowLink.*`, and `links/slow_link_with_one_neighbour`.
+**Tests.** `SlowLink.*`, and `network/slow_link_with_one_neighbour`.
 
 **Cost.** A trial sends 2,600 short messages in about 5 s. The cluster holds one at a time. One more field in the report of health.
 

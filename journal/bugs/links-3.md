@@ -8,6 +8,6 @@
 
 **Fix.** That of [links-2](links-2.md). Most laps of 36 trips meet a loss.
 
-**Tests.** `SlowLink.ThatLosesATenthOfItsPacketsIsFound`, and `links/lossy_machine_holds_every_step`.
+**Tests.** `SlowLink.ThatLosesATenthOfItsPacketsIsFound`, and `network/lossy_machine_holds_every_step`.
 
 **Cost.** As for links-2.

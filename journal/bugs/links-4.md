@@ -8,6 +8,6 @@
 
 **Fix.** The view has the finding, and `Member::is_slow_for` heeds it, for copies and reads alike.
 
-**Tests.** `HalfWorking.ANodeThatStallsIsTheLastToBeAskedForPieces`, and `links/stalling_bystander_holds_a_job`, which kept 71 to 83% on busy cores.
+**Tests.** `HalfWorking.ANodeThatStallsIsTheLastToBeAskedForPieces`, and `network/stalling_bystander_holds_a_job`, which kept 71 to 83% on busy cores.
 
 **Cost.** One more field in the view.

@@ -8,7 +8,7 @@
 
 **Fix.** That is multiplied by the share of the tissue that it does not hear (`Program::count_electrodes`). What it counts for a region is as before.
 
-**Test.** `test_only_near_electrodes_place_a_patch_in_small_tissue`, and `manuals/ecg_of_small_tissue_trusts_a_wrong_scar`.
+**Test.** `test_only_near_electrodes_place_a_patch_in_small_tissue`, and `signals/ecg_of_small_tissue_trusts_a_wrong_scar`.
 
 **Cost.** A near electrode counts for a little less too. The fits to electrograms of `bench/fit_signals.py` keep their median trust of 0.98.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The text is brought to one spelling before any unit is looked for. An attribute with bare volts after a dash is a doubt.
 
-**Test.** `test_a_prefix_counts_however_it_is_joined`, and `manuals/milli_volt_is_read_as_volt`.
+**Test.** `test_a_prefix_counts_however_it_is_joined`, and `files/milli_volt_is_read_as_volt`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The spellings are joined as in [manuals-2](manuals-2.md). A multiple of a unit after the word "unit" is a doubt, and so are those two rates if they differ from the job's.
 
-**Test.** `test_a_multiple_of_a_unit_is_a_doubt`, `test_a_figure_that_may_be_the_sampling_is_a_doubt`, and `manuals/stated_microvolts_are_ignored`.
+**Test.** `test_a_multiple_of_a_unit_is_a_doubt`, `test_a_figure_that_may_be_the_sampling_is_a_doubt`, and `files/stated_microvolts_are_ignored`.
 
 **Cost.** A title such as `ADC unit: 2.5 uV`, above values in mV, now needs `units` accepted.

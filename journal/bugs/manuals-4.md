@@ -8,4 +8,4 @@
 
 **Open.** The changelog now has the step. Excusing each line that mentions a filter was weighed, and not done: `1000 Hz, band-pass filtered` would then pass beside another interval, and that is a wrong answer which no fit absorbs.
 
-**Test.** `manuals/title_with_a_filter_is_refused`.
+**Test.** `files/title_with_a_filter_is_refused`.

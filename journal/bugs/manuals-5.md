@@ -8,7 +8,7 @@
 
 **Fix.** If the draw takes all of a beat's leads, or all of its traces, none of them is held out (`is_row_held_out`). Every such job was refused before, so no other changes.
 
-**Test.** `test_no_lead_is_held_out_if_all_would_be`, and `manuals/a_fifth_held_out_is_every_lead`.
+**Test.** `test_no_lead_is_held_out_if_all_would_be`, and `signals/a_fifth_held_out_is_every_lead`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A job that takes a field of a fit with numerics before 5, and is no fit itself, aims as 0.4.0 did: at two directions across the fibres, and at the run's own span of time. The case's map is then the fit's, bit for bit. `coarse-grid` still judges four directions. The changelog names the jobs in m/s that change.
 
-**Test.** `test_a_held_velocity_is_converted_as_the_continued_fits_release_did`, and `manuals/old_fit_in_velocities_is_not_repeated`.
+**Test.** `test_a_held_velocity_is_converted_as_the_continued_fits_release_did`, and `upgrades/old_fit_in_velocities_is_not_repeated`.
 
 **Cost.** The older aim stays in the code.
 

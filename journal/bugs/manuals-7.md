@@ -23,4 +23,4 @@ The table is of the case's sheet, with two seeds and up to 100 iterations.
 
 **Fix.** The bound stays at 0. A second search fits the recording's offset, and must lower the misfit by more than noise could: see [the clock of recorded signals](../signal-offset.md).
 
-**Test.** `manuals/ecg_cut_at_its_onset_speeds_up_the_tissue` and `tines/late_ecg_with_two_sites_or_a_short_pulse_converges`, and `tests/signals/test_lead_fits.py`.
+**Test.** `signals/ecg_cut_at_its_onset_speeds_up_the_tissue` and `signals/late_ecg_with_two_sites_or_a_short_pulse_converges`, and `tests/signals/test_lead_fits.py`.

@@ -12,4 +12,4 @@
 
 **Why it was undone.** It caused [tines-5](tines-5.md), a wrong answer, which is worse than this false alarm. A sound fix would raise the yardstick only where another site's front came first.
 
-**Test.** `manuals/sound_second_site_is_called_too_weak`, which is expected to fail.
+**Test.** `sites/sound_second_site_is_called_too_weak`, which is expected to fail.

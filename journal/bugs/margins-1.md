@@ -8,6 +8,6 @@
 
 **Fix.** The clock is taken out first, as for reading. A heading loses only a unit that changes nothing.
 
-**Test.** `margins/unit_beside_a_clock_keeps_a_stale_gain`, which is in the quick set, and failed before.
+**Test.** `files/unit_beside_a_clock_keeps_a_stale_gain`, which is in the quick set, and failed before.
 
 **Cost.** None.

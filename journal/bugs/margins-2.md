@@ -8,6 +8,6 @@
 
 **Fix.** The list is as it was. A date is no setting's figure.
 
-**Test.** `margins/volts_after_the_word_pacing_are_ignored`, which is in the quick set, and failed before.
+**Test.** `files/volts_after_the_word_pacing_are_ignored`, which is in the quick set, and failed before.
 
 **Cost.** `Pacing amplitude in V` is a doubt.

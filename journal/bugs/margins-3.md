@@ -8,6 +8,6 @@
 
 **Fix.** Only 20 to 95 after `APD` or `RT` are, with no letter behind them.
 
-**Test.** `margins/eleventh_beats_map_is_taken_for_another_level`, which is in the quick set, and failed before.
+**Test.** `files/eleventh_beats_map_is_taken_for_another_level`, which is in the quick set, and failed before.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Beside a bath, no two pieces may be joined.
 
-**Test.** `margins/complete_line_of_bath_conducts`, which is in the quick set, and failed before.
+**Test.** `meshes/complete_line_of_bath_conducts`, which is in the quick set, and failed before.
 
 **Cost.** Separate layers with a bath need `thin-tissue` accepted.

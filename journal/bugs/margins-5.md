@@ -8,6 +8,6 @@
 
 **Fix.** It gives a plain one, and a job knows such a state by its arrays. That also holds for a copy of the `dict`.
 
-**Test.** `margins/final_state_is_no_tree_to_jax`, which is in the quick set, and failed before.
+**Test.** `python/final_state_is_no_tree_to_jax`, which is in the quick set, and failed before.
 
 **Cost.** None.

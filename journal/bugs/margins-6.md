@@ -8,7 +8,7 @@
 
 **Fix.** A fit also records those that it has heard and does not have itself, as `inputs.orienting`. If such a file is gone and the fit's field then has no value in the tissue, the refusal names the file.
 
-**Test.** `test_a_mask_stays_where_the_fits_recording_showed_it_to_lie`, which now goes through three fits and then removes the map, and `margins/second_fit_forgets_how_the_mask_lies`. Both failed before.
+**Test.** `test_a_mask_stays_where_the_fits_recording_showed_it_to_lie`, which now goes through three fits and then removes the map, and `continued_jobs/second_fit_forgets_how_the_mask_lies`. Both failed before.
 
 **Cost.** Each later fit of a chain reads that map too.
 

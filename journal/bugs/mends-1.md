@@ -8,6 +8,6 @@
 
 **Fix.** They are sealed after it. The other changes of those lists were read for the same mistake.
 
-**Test.** `Endings.AJobWithAHeldSaveGoesOnAfterAnUpgrade`, and `mends/upgrade_with_a_held_save_has_no_leader`.
+**Test.** `Endings.AJobWithAHeldSaveGoesOnAfterAnUpgrade`, and `upgrades/upgrade_with_a_held_save_has_no_leader`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** Five differences, with steps from 0.2% to 1%, must all agree. They scatter too on a rough loss, and on a smooth one they don't. With the case's model, `verify` now fails at all of 304 conductivities from 0.25 to 0.40.
 
-**Test.** `test_one_difference_that_agrees_by_chance_is_not_enough`, and `mends/verify_passes_a_rough_gradient`.
+**Test.** `test_one_difference_that_agrees_by_chance_is_not_enough`, and `gradients/verify_passes_a_rough_gradient`.
 
 **Cost.** Eight more forward runs for a model with a jump that passes, and up to sixteen near a fit.
 

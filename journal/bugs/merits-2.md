@@ -17,7 +17,7 @@
 
 The fit with 0.45 had 15% of its cells over 20% off. In 80 more sheets, each with a scar, no window that the old rule finds was lost.
 
-**Test.** `merits/sharper_upstroke_is_a_false_wall`, which is expected to fail.
+**Test.** `fits/sharper_upstroke_is_a_false_wall`, which is expected to fail.
 
 **What to try.** Measure that share for each wall apart.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It is worked out for every field.
 
-**Test.** `merits/durations_take_the_trust_of_times`, which is in the quick set.
+**Test.** `durations/durations_take_the_trust_of_times`, which is in the quick set.
 
 **Cost.** Such a fit's record differs in one number.
 

@@ -8,7 +8,7 @@
 
 **Fix.** An electrode counts by its lead's share of the samples that the fullest lead has.
 
-**Test.** `merits/blanked_electrograms_lend_full_trust`, which is in the quick set.
+**Test.** `signals/blanked_electrograms_lend_full_trust`, which is in the quick set.
 
 **Cost.** Leads with gaps lend less trust.
 

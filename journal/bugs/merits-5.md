@@ -8,6 +8,6 @@
 
 **Fix.** Tissue that is no sheet or slab fails only if the fit has slowed its rim at all.
 
-**Test.** `merits/faster_endocardium_is_a_false_wall`, which is in the quick set.
+**Test.** `fits/faster_endocardium_is_a_false_wall`, which is in the quick set.
 
 **Cost.** Two blurs for each field, if the residuals show a lead or are too few to.

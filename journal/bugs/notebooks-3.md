@@ -6,7 +6,7 @@
 
 **Cause and fix.** As for [pulls-3](pulls-3.md). A search with that stimulus doubled finds far slower tissue there and fits no worse, so the verdict fails.
 
-**Test.** `notebooks/late_capture_hides_a_true_scar`, which is in the quick set.
+**Test.** `sites/late_capture_hides_a_true_scar`, which is in the quick set.
 
 **Cost.** As for pulls-3.
 

@@ -8,6 +8,6 @@
 
 **Fix.** That of [pulls-3](pulls-3.md). The recordings rule the stronger stimulus out.
 
-**Test.** `test_a_true_stimulus_that_suffices_only_for_its_basin_passes`, and `notebooks/true_stimulus_in_a_slow_basin_loses_all_trust`.
+**Test.** `test_a_true_stimulus_that_suffices_only_for_its_basin_passes`, and `sites/true_stimulus_in_a_slow_basin_loses_all_trust`.
 
 **Cost.** As for pulls-3.

@@ -8,7 +8,7 @@
 
 **Fix.** The jump is taken out on the near side, where the corner has a time. A corner with no time never counts, as in a fit. The others join the mean in the order of their times, and each one's jump is spread over the run's last 1 ms. A corner that is far behind the others now makes no jump either.
 
-**Test.** `test_a_fits_function_reads_no_dead_cell_in_a_run_that_just_suffices`, and `notebooks/function_reads_dead_cells_near_the_runs_end`. In pulls-1's case the value changes by 0.99 to 1.01 times what its gradient says.
+**Test.** `test_a_fits_function_reads_no_dead_cell_in_a_run_that_just_suffices`, and `python/function_reads_dead_cells_near_the_runs_end`. In pulls-1's case the value changes by 0.99 to 1.01 times what its gradient says.
 
 **Cost.** The function differs from the fit's misfit while a point reads a cell that activates in that last 1 ms, in healthy tissue too. Some such stretch is unavoidable, since the misfit jumps there and the function must not. The manual defines it so.
 

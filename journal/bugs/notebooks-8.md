@@ -8,7 +8,7 @@
 
 **Fix.** A fit records which recordings oriented a plain array. A job that continues it hears those files, as it does an image that `replace` took out.
 
-**Test.** `test_a_mask_stays_where_the_fits_recording_showed_it_to_lie`, and `notebooks/prediction_mirrors_the_fits_mask`.
+**Test.** `test_a_mask_stays_where_the_fits_recording_showed_it_to_lie`, and `continued_jobs/prediction_mirrors_the_fits_mask`.
 
 **Cost.** Such a prediction reads the recording, and may doubt how a new plain array lies.
 

@@ -8,7 +8,7 @@
 
 **Fix.** After SIGTERM or SIGINT a crash ends the node, as it did in 0.4.0.
 
-**Tests.** `test_a_node_with_notice_does_not_restart`, and `nurses/restarted_node_forgets_its_notice`.
+**Tests.** `test_a_node_with_notice_does_not_restart`, and `nodes/restarted_node_forgets_its_notice`.
 
 **Cost.** Such a node does not finish its handover.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `exit` first destroys its own thread's objects. One of those now aborts if the thread is in a job's code (`os/crash_note`). A handler of `atexit` would run only after some static objects had gone, which other threads still use.
 
-**Tests.** `test_it_is_refused_after_three_crashes`, and `nurses/plug_in_that_exits_takes_the_cluster`.
+**Tests.** `test_it_is_refused_after_three_crashes`, and `models/plug_in_that_exits_takes_the_cluster`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A write that failed for its name says so, and the driver ends the epoch.
 
-**Test.** `TwoMachines.AWriteThatHangsHoldsNoResult`, and `nurses/one_stuck_write_holds_a_queue`.
+**Test.** `TwoMachines.AWriteThatHangsHoldsNoResult`, and `sharing/one_stuck_write_holds_a_queue`.
 
 **Cost.** The work since the last save. An input has no other name, so [copies-3](copies-3.md)'s cost stays.

@@ -8,7 +8,7 @@
 
 **Fix.** A trial asks both nodes how many bytes of ghosts they move in a second. A node is not slow if it moves a quarter more than its fellow, and at least four fifths of the most that the fellow has moved in the last minute. The second condition keeps a job's busiest node open to blame.
 
-**Tests.** `SlowLink.IsNotOneThatTwoNeighboursGhostsFill`, `SlowLink.OfTheNodeThatSendsTheMostIsFound`, and `nurses/sound_middle_node_is_called_slow`.
+**Tests.** `SlowLink.IsNotOneThatTwoNeighboursGhostsFill`, `SlowLink.OfTheNodeThatSendsTheMostIsFound`, and `network/sound_middle_node_is_called_slow`.
 
 **Cost.** One more field in a probe, and three more messages for each lap of 74. Trials miss the node that sends the most if its link was bad from the job's start, as 0.4.0 did.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A found one is compared too.
 
-**Tests.** `test_a_stranger_is_refused_at_a_listed_address_that_it_found_itself`, and `nurses/misnamed_nodes_without_an_address_wait`.
+**Tests.** `test_a_stranger_is_refused_at_a_listed_address_that_it_found_itself`, and `nodes/misnamed_nodes_without_an_address_wait`.
 
 **Cost.** As for suspects-9.

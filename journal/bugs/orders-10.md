@@ -8,7 +8,7 @@
 
 **Fix.** A restart adds a mark whenever a keeper has another disk than its seat's. The returning line is then a rival, and gives way or stays apart. That mark sets no copy aside.
 
-**Test.** `Lines.ARestoreThatNoOtherKeeperCouldNoteDoesNotReturnEither` and the case `chores/unnoted_restore_returns`. Both failed before. `Lines.ARestartWithAnEmptiedDiskSetsNothingAside` watches the cost.
+**Test.** `Lines.ARestoreThatNoOtherKeeperCouldNoteDoesNotReturnEither` and the case `keepers/unnoted_restore_returns`. Both failed before. `Lines.ARestartWithAnEmptiedDiskSetsNothingAside` watches the cost.
 
 **Cost.** A field is appended to the roster. If such a restart must begin again, or a former keeper's copy is from before two of them, a sound copy may be set aside.
 

@@ -10,8 +10,8 @@
 
 Dropping `--no-kill` was weighed and not chosen: the loss of any machine would then send the job back to the queue. A first farewell was a newline, with which the cluster's file ends too.
 
-**Test.** `test_tasks_requeue_a_job_whose_script_has_fallen_silent` and `test_a_killed_script_is_requeued_only_for_its_machine` in `tests/archive/test_slurm.py`, and `outside/losing_the_scripts_machine_is_never_requeued`.
+**Test.** `test_tasks_requeue_a_job_whose_script_has_fallen_silent` and `test_a_killed_script_is_requeued_only_for_its_machine` in `tests/archive/test_slurm.py`, and `slurm/losing_the_scripts_machine_is_never_requeued`.
 
 **Cost.** One greeting every 5 s for the whole allocation, and one `squeue` as often while the leader is silent. After a kill of the command, each task calls `squeue` once.
 
-**Left.** If the machine is lost while no nodes run, as between two commands, nobody requeues the job: `outside/losing_the_scripts_machine_between_runs`.
+**Left.** If the machine is lost while no nodes run, as between two commands, nobody requeues the job: `slurm/losing_the_scripts_machine_between_runs`.

@@ -8,7 +8,7 @@
 
 **Fix.** The script requeues only if Slurm does not show the job as ending. Asking `squeue` caused [turns-5](turns-5.md).
 
-**Test.** `test_the_manuals_script_requeues_only_itself_and_unless_cancelled`, and `outside/scancel_requeues_if_the_first_machine_is_slow`.
+**Test.** `test_the_manuals_script_requeues_only_itself_and_unless_cancelled`, and `slurm/scancel_requeues_if_the_first_machine_is_slow`.
 
 **Cost.** Users must copy the script's last two lines anew.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A folder that is refused for good (see [errands-2](errands-2.md)) is passed over, if the archive itself can still be listed. The command prints a note that names it.
 
-**Test.** `test_a_new_fit_needs_nothing_of_another_job`, and `outside/an_old_jobs_cold_object_refuses_every_new_fit`.
+**Test.** `test_a_new_fit_needs_nothing_of_another_job`, and `archives/an_old_jobs_cold_object_refuses_every_new_fit`.
 
 **Cost.** If the unreadable folder is that of this very fit under an earlier release, the fit starts afresh. The folder stays.
 

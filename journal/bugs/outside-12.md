@@ -10,6 +10,6 @@
 
 **Considered.** Comparing with the first listing. One that runs beside another run's write may show an entry without its packs.
 
-**Test.** `Archives.AMissingPackIsKnownByTheListing`, and `outside/a_missing_pack_behind_403_refuses_a_fit_for_good`.
+**Test.** `Archives.AMissingPackIsKnownByTheListing`, and `archives/a_missing_pack_behind_403_refuses_a_fit_for_good`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A task requeues only while Slurm's count of restarts is that of its own run.
 
-**Test.** `test_each_run_of_a_job_is_requeued_once`, and `outside/scancel_after_the_nodes_requeue_is_undone`.
+**Test.** `test_each_run_of_a_job_is_requeued_once`, and `slurm/scancel_after_the_nodes_requeue_is_undone`.
 
 **Cost.** One more `scontrol` before a requeue.

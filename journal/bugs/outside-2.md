@@ -11,6 +11,6 @@
 
 **Considered.** Writing no stopgap. But some sites keep `/tmp`, and a user who reads the log can fetch it.
 
-**Test.** `tests/archive/test_scratch.py`, and `outside/a_full_quota_loses_the_result_with_the_scratch`.
+**Test.** `tests/archive/test_scratch.py`, and `slurm/a_full_quota_loses_the_result_with_the_scratch`.
 
 **Cost.** The allocation stays, idle, until there is room or its time is up.

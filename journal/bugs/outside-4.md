@@ -10,7 +10,7 @@
 
 **Considered.** Giving all failed errands to the leader. If a bucket throttles 500 nodes, it would hold 500 packs. So a node has one errand of a write at a time, and while none has succeeded only one tries.
 
-**Test.** `Archives.OtherNodesStandInForAnyThatLacksTheMount`, and `outside/one_lost_mount_stops_all_archiving`. The simulated archive can now be unmounted on single nodes.
+**Test.** `Archives.OtherNodesStandInForAnyThatLacksTheMount`, and `archives/one_lost_mount_stops_all_archiving`. The simulated archive can now be unmounted on single nodes.
 
 **Cost.** An archive that hangs everywhere fails a write after 40 s, and not 20. Errands have a new form, which is part of protocol 6. A failed try may leave a pack until its entry is freed.
 With stand-ins, a folder on one machine's own disk would pass for an archive, so it needs [a witness](vault-6.md).

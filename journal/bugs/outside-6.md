@@ -10,7 +10,7 @@
 
 **Considered.** Trying until the process is killed. The length of the notice is unknown, and the preview needs some of it.
 
-**Test.** `test_an_error_that_passes_is_waited_out`, `Archives.AnErrorThatPassesCostsNoStateAtEitherEnd`, and `outside/one_second_of_slow_down_loses_a_gradient`.
+**Test.** `test_an_error_that_passes_is_waited_out`, `Archives.AnErrorThatPassesCostsNoStateAtEitherEnd`, and `archives/one_second_of_slow_down_loses_a_gradient`.
 
 **Cost.** A job whose archive has just begun to fail for good ends up to 20 s later, or about 45 s with a bucket that keeps throttling.
 

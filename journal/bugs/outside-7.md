@@ -8,6 +8,6 @@
 
 **Fix.** It tries for 20 s, and [the S3 client backs off](outside-6.md).
 
-**Test.** Those of outside-6, and `outside/one_throttled_read_refuses_a_resumed_fit`.
+**Test.** Those of outside-6, and `archives/one_throttled_read_refuses_a_resumed_fit`.
 
 **Cost.** An archive that can be listed but not read refuses the job 20 s later.

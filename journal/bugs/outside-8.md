@@ -8,6 +8,6 @@
 
 **Fix.** If the parked job is refused, it raises `SystemExit(3)`, as the command exits. The last iteration goes to [the working folder](outside-2.md).
 
-**Test.** `test_python_exits_with_3_if_it_cannot_archive_at_its_end`, and `outside/python_is_requeued_with_a_failing_archive`.
+**Test.** `test_python_exits_with_3_if_it_cannot_archive_at_its_end`, and `slurm/python_is_requeued_with_a_failing_archive`.
 
 **Cost.** None.

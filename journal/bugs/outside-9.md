@@ -8,6 +8,6 @@
 
 **Fix.** In an array the script names `ARRAY_TASK`, and so do the tasks of [outside-1](outside-1.md). The variant with `sbatch` passes the task's index.
 
-**Test.** `test_the_manuals_script_requeues_only_itself_and_unless_cancelled`, and `outside/a_time_limit_requeues_a_whole_array`.
+**Test.** `test_the_manuals_script_requeues_only_itself_and_unless_cancelled`, and `slurm/a_time_limit_requeues_a_whole_array`.
 
 **Cost.** Users must copy the script's last two lines anew.

@@ -14,6 +14,6 @@ Two more paths led to the same loss:
 - A fault while the caller fetched the maps made it discard the job. It now waits for the next pause, up to three times.
 - Any job between two epochs counted as waiting for memory, which cut every paused job's grace from 20 s to 0.75 s. Only a queued job does now, or one that really waits for memory.
 
-**Test.** `Cotangents.*` in `tests/unit/node`, `Pause.TheCotangentsMayComeWhileTheFirstOnesAreStillToBeLoaded`, `test_a_fault_while_the_maps_are_fetched_costs_no_second_job`, and `passes/fault_in_a_pause_drops_the_save`.
+**Test.** `Cotangents.*` in `tests/unit/node`, `Pause.TheCotangentsMayComeWhileTheFirstOnesAreStillToBeLoaded`, `test_a_fault_while_the_maps_are_fetched_costs_no_second_job`, and `saves/fault_in_a_pause_drops_the_save`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** It frees the checkpoints behind its saved step for frames too, as in [residue-6](residue-6.md). The beat's later saves leave out those that have gone.
 A frame may have the very next number after the last record's, so a record that only frees items may now repeat that number.
 
-**Test.** `FullDisks.*` in `tests/promises`, and `passes/frames_wait_behind_own_checkpoints`.
+**Test.** `FullDisks.*` in `tests/promises`, and `saves/frames_wait_behind_own_checkpoints`.
 
 **The saved step's room.** At first frames took that too after 30 s, which caused [steps-2](steps-2.md) and [steps-3](steps-3.md). They now take it after 5 minutes, or as long as the evaluation has run, and then that of the earlier beats.
 A resumed beat ends its epoch with that record. A gradient repeats its forward pass once, so that it is saved again if the room has come back.

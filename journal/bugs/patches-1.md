@@ -8,6 +8,6 @@
 
 **Fix.** Only an amplitude, a strength, an output or a level does.
 
-**Test.** `patches/title_in_volts_is_passed_over`, which is in the quick set.
+**Test.** `files/title_in_volts_is_passed_over`, which is in the quick set.
 
 **Cost.** None.

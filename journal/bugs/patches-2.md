@@ -8,6 +8,6 @@
 
 **Fix.** It holds neither. A recording's unit is found as for reading it, and recorded beside the hash as the factor that converts the values.
 
-**Test.** `test_a_recording_is_known_by_its_values_and_what_their_unit_makes_of_them`, and `patches/comment_makes_another_recording`.
+**Test.** `test_a_recording_is_known_by_its_values_and_what_their_unit_makes_of_them`, and `continued_jobs/comment_makes_another_recording`.
 
 **Cost.** None.

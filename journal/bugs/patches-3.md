@@ -8,7 +8,7 @@
 
 **Fix.** The units of [patches-2](patches-2.md) must agree too, whichever hash matches.
 
-**Test.** That of patches-2, and `patches/fit_from_memory_keeps_a_stale_gain`.
+**Test.** That of patches-2, and `continued_jobs/fit_from_memory_keeps_a_stale_gain`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** An electrode or a receiver lends trust to a cell only if it was recording when the fitted front passed that cell. The scar's trust fell from 0.95 to 0.53.
 
-**Test.** `test_a_waveform_lends_trust_only_if_it_was_recorded_as_the_front_passed`, and `patches/blanked_front_still_lends_trust`.
+**Test.** `test_a_waveform_lends_trust_only_if_it_was_recorded_as_the_front_passed`, and `signals/blanked_front_still_lends_trust`.
 
 **Cost.** One operation is replaced by two. A waveform that is blanked for the first front lends no nearness, even if it shows the recovery or a later front.
 

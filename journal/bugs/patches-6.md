@@ -6,4 +6,4 @@
 
 **Cause, fix and cost.** As for [notebooks-4](notebooks-4.md).
 
-**Test.** `patches/true_stimulus_in_a_slow_patch_is_called_weak`, which is in the quick set.
+**Test.** `sites/true_stimulus_in_a_slow_patch_is_called_weak`, which is in the quick set.

@@ -8,7 +8,7 @@
 
 **Fix.** Only draining leaves a zone out.
 
-**Test.** `Disks.OfAZoneThatIsDownStillLimitWhatIsTaken`, and `pegs/movie_sent_during_a_restart_fills_the_smaller_zone`.
+**Test.** `Disks.OfAZoneThatIsDownStillLimitWhatIsTaken`, and `disks/movie_sent_during_a_restart_fills_the_smaller_zone`.
 
 **Cost.** While a small zone is down, a job that its disks could not hold is refused until that zone is drained or forgotten.
 

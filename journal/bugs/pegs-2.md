@@ -10,4 +10,4 @@
 
 **A wrong guess.** Crediting each zone with just its own nodes' reports still let the movie start, since those count copies that the zone must keep.
 
-**Test.** `Disks.OfOneOfTwoZonesGainNothingFromTheOthersThirdCopies`, and `pegs/second_movie_fills_a_zone_of_two_machines`.
+**Test.** `Disks.OfOneOfTwoZonesGainNothingFromTheOthersThirdCopies`, and `disks/second_movie_fills_a_zone_of_two_machines`.

@@ -8,6 +8,6 @@
 
 **Fix.** `Step::start` waits out an outage of the controller. The first restart takes all machines that can be reached. Only a second falls back on the survivor, so a machine whose node keeps dying can't make it loop.
 
-**Test.** `test_new_nodes_start_after_an_outage_and_then_only_the_survivor`, and `plugs/short_outage_ends_a_slurm_fit`.
+**Test.** `test_new_nodes_start_after_an_outage_and_then_only_the_survivor`, and `slurm/short_outage_ends_a_slurm_fit`.
 
 **Cost.** If a machine is really lost, the restart first waits for srun to fail on it.

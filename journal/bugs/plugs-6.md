@@ -8,7 +8,7 @@
 
 **Fix.** For a job with an archive, `Result.save` leaves a folder with the same digest, job and arrays. `Future.write` leaves one with the same digest and job, and all its files in the format asked for. Anything else is refused as before.
 
-**Test.** `test_a_repeated_python_program_leaves_the_result_that_it_has_saved`, and `plugs/requeued_python_fails_at_its_own_result`.
+**Test.** `test_a_repeated_python_program_leaves_the_result_that_it_has_saved`, and `slurm/requeued_python_fails_at_its_own_result`.
 
 **Cost.** Such a `save` reads the folder's arrays once.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `Session::wait` submits it again, and it goes on from the archive. The cancelled job is removed once the result is delivered.
 
-**Test.** `test_a_command_that_was_suspended_submits_its_job_again`, and `plugs/suspended_command_loses_its_job`.
+**Test.** `test_a_command_that_was_suspended_submits_its_job_again`, and `nodes/suspended_command_loses_its_job`.
 
 **Cost.** None. The test takes the cluster's 20 s of grace.

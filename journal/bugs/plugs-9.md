@@ -8,7 +8,7 @@
 
 **Fix.** Once fewer than two machines are up, the last save is archived at once, since no later one can come. That serves the command and Python alike.
 
-**Test.** `ArchivedGradient.ItsSavedStepIsArchivedOnceOneMachineIsLeft`, and `plugs/last_machine_drops_its_saved_step`.
+**Test.** `ArchivedGradient.ItsSavedStepIsArchivedOnceOneMachineIsLeft`, and `slurm/last_machine_drops_its_saved_step`.
 
 **Cost.** One more write.
 

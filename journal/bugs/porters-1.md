@@ -8,7 +8,7 @@
 
 **Fix.** Before a listed keeper starts at its listed address with no records, it greets every other address in the DNS name or the archive. If a node of its name answers, it draws a new name. If it was given its name, it says so and waits (see [ushers-3](ushers-3.md)). Only certificates are read, so the running cluster needs no quorum.
 
-**Tests.** `test_a_listed_address_starts_no_second_cluster`, and `porters/listed_addresses_start_a_second_cluster`.
+**Tests.** `test_a_listed_address_starts_no_second_cluster`, and `keepers/listed_addresses_start_a_second_cluster`.
 
 **Cost.** Such a start takes one greeting for each address, and 2 s more if one is silent. `status` does not show a node that waits so.
 

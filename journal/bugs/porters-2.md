@@ -8,6 +8,6 @@
 
 **Fix.** Only those are refused, as are a temporary cluster's. Others wait for nodes, as a started job does.
 
-**Test.** `Memory.ThatAQueuedJobWasTakenForIsAwaitedAfterItsMachineIsForgotten`, and `porters/queued_job_is_refused_for_a_forgotten_machine`.
+**Test.** `Memory.ThatAQueuedJobWasTakenForIsAwaitedAfterItsMachineIsForgotten`, and `keepers/queued_job_is_refused_for_a_forgotten_machine`.
 
 **Cost.** After a cluster has shrunk for good, such a job holds its queue's results until it is cancelled. So does one that can never fit, if the leader changes just as the last node joins.

@@ -8,6 +8,6 @@
 
 **Fix.** The seat of a node that is down no longer counts against its own successors.
 
-**Tests.** `Seats.ThatOfADeadNameGoesToAnotherNodeOfItsMachine`, and `porters/renamed_machine_gets_no_seat`.
+**Tests.** `Seats.ThatOfADeadNameGoesToAnotherNodeOfItsMachine`, and `keepers/renamed_machine_gets_no_seat`.
 
 **Cost.** None known.

@@ -8,6 +8,6 @@
 
 **Fix.** That rule counts only machines that have a seat, or could get one now.
 
-**Tests.** `Seats.MachinesThatAreGoneCrowdNoZone`, and `porters/departed_machines_make_four_keepers`.
+**Tests.** `Seats.MachinesThatAreGoneCrowdNoZone`, and `keepers/departed_machines_make_four_keepers`.
 
 **Cost.** A large cluster with two zones of one machine grows to five keepers while one of those machines is down, and shrinks again on its return. Departed machines still count towards sixteen, so a small cluster may have four or five keepers.

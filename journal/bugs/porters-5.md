@@ -8,6 +8,6 @@
 
 **Fix.** It asks those that it would ask about a job.
 
-**Test.** `Routes.AskDrainingNodesForAPieceThoughTheyAreNotListed`, and `porters/draining_nodes_serve_no_result`.
+**Test.** `Routes.AskDrainingNodesForAPieceThoughTheyAreNotListed`, and `keepers/draining_nodes_serve_no_result`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The leader's news say whether a node has lapsed, and such a node asks to join like one that is down.
 
-**Test.** `Turnover.AForgottenNodeReturnsThoughItHasNothingNewToOffer`. Three earlier forms of it passed without the fix, since their node held pieces. `Turnover.ARunningNodeThatTheOperatorForgotStaysOut` guards the other side. `porters/forgotten_node_stays_out_after_a_pause` is racy.
+**Test.** `Turnover.AForgottenNodeReturnsThoughItHasNothingNewToOffer`. Three earlier forms of it passed without the fix, since their node held pieces. `Turnover.ARunningNodeThatTheOperatorForgotStaysOut` guards the other side. `keepers/forgotten_node_stays_out_after_a_pause` is racy.
 
 **Cost.** A field in the leader's news.

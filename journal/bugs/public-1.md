@@ -18,7 +18,7 @@
 
 **Cost.** An import simulates at least six more beats. Of 66 published files, 53 import, and none is newly refused. Five of them get half their former step, among them Courtemanche's, and three a quarter.
 
-**What that left.** Nine of the 53 stayed 9% or more off in one cell, with only a note: `public/jump_on_a_state_spoils_gradients`. Of the 79 files in the repository Chaste/cellml, 64 import, and 15 had that note. They had five causes.
+**What that left.** Nine of the 53 stayed 9% or more off in one cell, with only a note: `models/jump_on_a_state_spoils_gradients`. Of the 79 files in the repository Chaste/cellml, 64 import, and 15 had that note. They had five causes.
 
 | cells | cause | second fix | off in one cell, before | after |
 |---|---|---|---|---|

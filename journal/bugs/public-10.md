@@ -8,6 +8,6 @@
 
 **Fix.** Single quotes round a whole cell are removed.
 
-**Test.** `test_exports_of_recorders_are_read` in `tests/signals/test_lead_statements.py`, and `public/physionet_csv_is_refused`.
+**Test.** `test_exports_of_recorders_are_read` in `tests/signals/test_lead_statements.py`, and `files/physionet_csv_is_refused`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A clock's unit may be in capitals. A title may have 2,000 lines, also above only two columns. A number is no unit. A column of times with a gap is named as the cause.
 
-**Test.** `test_exports_of_recorders_are_read` and `test_a_refusal_names_its_true_cause` in `tests/signals/test_lead_statements.py`, and `public/ecg_refusals_name_a_false_cause`.
+**Test.** `test_exports_of_recorders_are_read` and `test_a_refusal_names_its_true_cause` in `tests/signals/test_lead_statements.py`, and `signals/ecg_refusals_name_a_false_cause`.
 
 **Cost.** The delimiter is chosen from up to 4,000 lines, for 200.

@@ -10,6 +10,6 @@
 
 The test showed one more: under any title, the heading `V1` was read as volts to the first power, and a lone lead came out 1,000 times too large. `V` with a figure is no unit now.
 
-**Test.** `test_a_stated_unit_is_converted`, `test_a_unit_that_is_not_understood_is_a_doubt` and `test_a_chest_lead_under_a_title_is_no_unit` in `tests/signals/test_lead_statements.py`, and `public/stated_microvolts_are_ignored`.
+**Test.** `test_a_stated_unit_is_converted`, `test_a_unit_that_is_not_understood_is_a_doubt` and `test_a_chest_lead_under_a_title_is_no_unit` in `tests/signals/test_lead_statements.py`, and `files/stated_microvolts_are_ignored_again`.
 
 **Cost.** A remark such as `noise in uV is low` is a doubt until the unit is stated.

@@ -8,6 +8,6 @@
 
 **Fix.** `Duration` beside another heading that mentions an APD or an ARI is refused, unless that is a flag.
 
-**Test.** `test_a_duration_is_no_apd_beside_one` in `tests/signals/test_lead_statements.py`, and `public/electrogram_length_is_taken_for_apd`.
+**Test.** `test_a_duration_is_no_apd_beside_one` in `tests/signals/test_lead_statements.py`, and `signals/electrogram_length_is_taken_for_apd`.
 
 **Cost.** None.

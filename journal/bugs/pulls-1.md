@@ -8,7 +8,7 @@
 
 **Fix.** In a function, unreached points share the fitted offset, as in 0.4.0. Dead corners are still left out, except near the run's end, where they may only be late. Within 5 ms of it they count at the end, and by 10 ms their share has faded to nothing. The gradient includes that fading. A duration leaves out only cells that never activate.
 
-**Test.** `test_a_fits_function_does_not_jump_where_the_run_ends`, and `pulls/function_jumps_at_the_runs_end`.
+**Test.** `test_a_fits_function_does_not_jump_where_the_run_ends`, and `python/function_jumps_at_the_runs_end`.
 
 **Cost.** That part of caveats-2's fix is undone for functions: a wholly unreached point drags their fitted offset. With such points the function is not the `misfit` that the engine's fit reports.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Each site has its own scale: that of the whole grid, or that of a rim 2 to 3 mm from the stimulus if it is less (`driver/program_weak_sites`). So only a local dip is healed.
 
-**Test.** `test_a_stimulus_that_suffices_only_for_the_slow_half_that_it_paces_passes`, and `pulls/true_stimulus_in_slow_half_loses_all_trust`.
+**Test.** `test_a_stimulus_that_suffices_only_for_the_slow_half_that_it_paces_passes`, and `sites/true_stimulus_in_slow_half_loses_all_trust`.
 
 **Cost.** A few more sums for each given site. A save made during the trial has its factors for each site.
 

@@ -23,7 +23,7 @@ The rim and its tuned quantile are gone. On random sheets with scars, and 60 or 
 
 Two of the 3 in the second row had 3 to 4% of their cells off by a factor of 1.4.
 
-**Test.** `test_a_site_that_is_only_a_little_late_is_named`, and `pulls/slightly_stronger_weak_site_still_digs_a_scar`.
+**Test.** `test_a_site_that_is_only_a_little_late_is_named`, and `sites/slightly_stronger_weak_site_still_digs_a_scar`.
 
 **Cost.** One forward run if tissue at a site is bent. If a stimulus is also under twice its threshold, a second search, which about doubles the fit's time. Each block of a heart's fit has its own copy of the problem. A `Substitute` and a save have new fields.
 

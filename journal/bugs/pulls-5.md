@@ -10,7 +10,7 @@
 
 **Failed attempts.** Moving the starts together with the fields left one seed 15% off. Holding them in all shifts left signals that begin 5 ms early up to 23% off. Holding them for good, as 0.4.0 did, left those 24 to 37% off.
 
-**Test.** `test_a_right_start_does_not_make_up_for_a_fast_guess`, and `pulls/fitted_start_takes_up_a_slow_front`.
+**Test.** `test_a_right_start_does_not_make_up_for_a_fast_guess`, and `sites/fitted_start_takes_up_a_slow_front`.
 
 **Cost.** Such fits have other bits. A lone start that is truly wrong is found more slowly: with three leads that begin 5 ms early, six fits reach the limit of 50 iterations, and say so, 3 to 14% off. Two of them were tried before the fix, and were within 3%. Four that were allowed more converged within 2%, after 91 to 112 iterations.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A site is also held if it lies where the earlier front entered. That is the test by which it goes on entering (`setup/sites/first_sources`).
 
-**Test.** `test_a_found_front_that_enters_stays_once_it_is_pinned`, and `pulls/pinned_entering_front_still_moves`.
+**Test.** `test_a_found_front_that_enters_stays_once_it_is_pinned`, and `sites/pinned_entering_front_still_moves`.
 
 **Cost.** None.

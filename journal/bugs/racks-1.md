@@ -8,7 +8,7 @@
 
 **Fix.** Any node that answers carries packs (`Couriers::nodes`). A head lists the addresses of such nodes too.
 
-**Test.** `ClusterArchives.ItCatchesUpWhileEveryNodeHasNotice`, and `racks/notice_to_all_stops_the_archive`.
+**Test.** `ClusterArchives.ItCatchesUpWhileEveryNodeHasNotice`, and `archives/notice_to_all_stops_the_archive`.
 
 **Cost.** A node may end in the middle of an errand, which then [goes to another](outside-4.md).
 

@@ -9,7 +9,7 @@
 **Fix.** A keeper with notice keeps its seat while too few machines stay to take the pieces (`protocol/shrinking`). Only machines that are up count as staying, since a node that has exited on notice is merely down.
 Notices don't come at one instant, and that rule alone let a grown cluster go to three seats once three of eighteen had theirs. So a machine now counts for the number of seats until it is forgotten, and a leaver with no successor waits 2 s for other nodes' notices.
 
-**Test.** `Seats.AreKept*`, and `racks/notice_to_all_leaves_one_keeper` and `..._two_of_five_keepers`.
+**Test.** `Seats.AreKept*`, and `keepers/notice_to_all_leaves_one_keeper` and `..._two_of_five_keepers`.
 
 **Cost.** A keeper with no successor leaves 2 s later. If all machines but one get notice and never return, the last one needs `accept-loss`; before, it shared the records with just one of them.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The leader's news show whose word it still waits for. The node repeats its offer until they don't, and only then has it handed over.
 
-**Test.** `FirstMachine.LeavesOnNoticeOnlyOnceItsSecondCopiesAreRecorded`, `FirstMachinesWord.*`, and `racks/first_machine_leaves_and_nothing_is_saved`.
+**Test.** `FirstMachine.LeavesOnNoticeOnlyOnceItsSecondCopiesAreRecorded`, `FirstMachinesWord.*`, and `keepers/first_machine_leaves_and_nothing_is_saved`.
 
 **Cost.** One more field in the leader's news.

@@ -9,6 +9,6 @@
 **Fix.** Both ask `fewest_machines`. It is one only if the cluster was made so, and the operator has drained or forgotten all others. A machine that is down or has notice keeps it at two.
 A node that leaves one machine behind is drained once that machine has checked each piece. It deletes nothing, so no copy goes until the operator takes the disk away. Simply lowering the store's number would have deleted second copies while a cluster moved to new machines one at a time.
 
-**Test.** `FirstMachine.MayBeLeftAloneByADrainButNotByNoticeOrWhileAnotherIsDown`, and `racks/drain_back_to_one_never_ends`.
+**Test.** `FirstMachine.MayBeLeftAloneByADrainButNotByNoticeOrWhileAnotherIsDown`, and `keepers/drain_back_to_one_never_ends`.
 
 **Cost.** One more field in the view. The remaining machine serves its results, but saves nothing until a second joins, as before.

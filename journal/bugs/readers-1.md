@@ -8,4 +8,4 @@
 
 **Fix.** Whole numbers are saved as the engine reads them.
 
-**Test.** The quick case `readers/saved_ids_lose_their_traces`.
+**Test.** The quick case `files/saved_ids_lose_their_traces`.

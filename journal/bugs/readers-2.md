@@ -8,4 +8,4 @@
 
 **Fix.** One coordinate too many along x, y or z may mean either, and is refused. 0.2.0 dropped such coordinates, with their sense and spacing.
 
-**Test.** The quick case `readers/edges_are_taken_for_centres`.
+**Test.** The quick case `files/edges_are_taken_for_centres`.

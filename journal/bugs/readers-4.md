@@ -8,4 +8,4 @@
 
 **Fix.** An axis's name may carry its unit, and whole numbers along an axis of ids are names. Another named index of numbers is refused, unless it only counts.
 
-**Test.** The quick case `readers/a_named_index_is_dropped`.
+**Test.** The quick case `files/a_named_index_is_dropped`.

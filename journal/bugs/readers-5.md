@@ -8,4 +8,4 @@
 
 **Fix.** One that is missing or can't be read is passed over, unless the job was settled with it. A new mask ends all if no field stays. Arrays with equal axes are kept once.
 
-**Test.** The quick case `readers/replace_keeps_what_it_replaced`.
+**Test.** The quick case `continued_jobs/replace_keeps_what_it_replaced`.

@@ -8,6 +8,6 @@
 
 **Fix.** In a structured grid they are one.
 
-**Test.** `test_the_seam_of_a_structured_grid_is_no_gap`; the case `readers/a_seam_is_taken_for_a_gap`.
+**Test.** `test_the_seam_of_a_structured_grid_is_no_gap`; the case `meshes/a_seam_is_taken_for_a_gap`.
 
 **Cost and what is left.** Not fixed: two blocks that touch, and whose nodes don't match, are still refused without `--accept thin-tissue`.

@@ -10,4 +10,4 @@
 
 **Left.** By reading, a plain array whose key comes before the image's is still refused. Saving it as `.npy` or NIfTI mends that.
 
-**Test.** The quick case `readers/fine_hdf5_is_refused`.
+**Test.** The quick case `files/fine_hdf5_is_refused`.

@@ -8,6 +8,6 @@
 
 **Fix.** If that job takes none, a small job behind it may, and so may one that has started.
 
-**Test.** `Sharing.ASmallJobGetsSpareMemoryThoughAnotherWaitsForMore`, and `receipts/small_job_gets_no_memory_while_another_waits`.
+**Test.** `Sharing.ASmallJobGetsSpareMemoryThoughAnotherWaitsForMore`, and `sharing/small_job_gets_no_memory_while_another_waits`.
 
 **Cost.** The long job recomputes more until it gets the memory back, which also delays the job that waits for it.

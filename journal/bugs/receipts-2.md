@@ -8,6 +8,6 @@
 
 **Fix.** If the job fits once the others are at their least, it ends its epoch at a save. The scheduler then places it as after the node's loss.
 
-**Test.** `Sharing.AJobLeavesADrainingNodeForAnothersSpareMemory`, and `receipts/drain_waits_for_anothers_spare_memory`. The test first gave all jobs one length; the job then left, and rightly waited for the others.
+**Test.** `Sharing.AJobLeavesADrainingNodeForAnothersSpareMemory`, and `sharing/drain_waits_for_anothers_spare_memory`. The test first gave all jobs one length; the job then left, and rightly waited for the others.
 
 **Cost.** The job may stand still until it has memory, where it used to go on, on the node that it should leave.

@@ -8,7 +8,7 @@
 
 **Fix.** It has nodes only while no other job waits for memory or for its turn (`Scheduler::serve_stranded`). Meanwhile the leader looks for its inputs and its last save. Once those are on two machines, it is a job between epochs like any other. It shows as `refused` throughout.
 
-**Test.** `Sharing.AJobThatLacksALostCopyHoldsUpNoOtherAndGoesOnWhenThatReturns`, and `receipts/refused_job_holds_up_other_queues`.
+**Test.** `Sharing.AJobThatLacksALostCopyHoldsUpNoOtherAndGoesOnWhenThatReturns`, and `sharing/refused_job_holds_up_other_queues`.
 
 **Cost.** Giving way loses the work since the last save, and shows as a recovery. Each such job costs a lookup every 2 s.
 On one machine, or if a checkpoint stays lost, the copy's return is noticed only when no other job waits.

@@ -12,4 +12,4 @@ A second cause showed in the first try. The node was never found to be slow, sin
 
 **Left.** A waiting job may start on the slow node, and move on in its turn.
 
-**Test.** `receipts/starved_node_keeps_its_job_on_a_busy_cluster`. The job moved after about 35 s.
+**Test.** `network/starved_node_keeps_its_job_on_a_busy_cluster`. The job moved after about 35 s.

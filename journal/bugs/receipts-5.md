@@ -8,6 +8,6 @@
 
 **Fix.** That does not hold for a job that a fault has left short.
 
-**Test.** `Memory.OfANodeThatReturnsGoesToItsJobWhileAnotherJobWaitsForAll`, and `receipts/cramped_job_never_gets_its_node_back`.
+**Test.** `Memory.OfANodeThatReturnsGoesToItsJobWhileAnotherJobWaitsForAll`, and `sharing/cramped_job_never_gets_its_node_back`.
 
 **Cost.** None.

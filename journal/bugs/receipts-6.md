@@ -10,4 +10,4 @@ The case's sizes `between` and `three` are not traced.
 
 **Fix.** [Units](../units.md) replace pairs, and a unit is counted so that its job has a plan after one loss.
 
-**Test.** `receipts/running_job_waits_after_a_loss` has the same jobs and machines as the first case, which asserted that there was a pair.
+**Test.** `sharing/running_job_waits_after_a_loss` has the same jobs and machines as the first case, which asserted that there was a pair.

@@ -10,4 +10,4 @@
 
 **Fix.** The second of those, for jobs of over 5 minutes on a lasting cluster: such a job leaves half of the spare memory. A small job that needs more still waits, as the known issues say.
 
-**Test.** `receipts/unsaved_job_takes_the_small_ones_memory`, and `Turns.ALongJobThatNeverSavesLeavesMemoryForSmallOnes`.
+**Test.** `sharing/unsaved_job_takes_the_small_ones_memory`, and `Turns.ALongJobThatNeverSavesLeavesMemoryForSmallOnes`.

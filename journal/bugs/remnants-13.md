@@ -8,7 +8,7 @@
 
 **Fix.** For a function's files on tmpfs or ramfs, the watch also compares a checksum of the contents (`formats/file_watch`).
 
-**Test.** `test_a_write_through_a_mapping_is_noticed_on_tmpfs`, and `remnants/function_misses_a_mapped_write_on_tmpfs`.
+**Test.** `test_a_write_through_a_mapping_is_noticed_on_tmpfs`, and `python/function_misses_a_mapped_write_on_tmpfs`.
 
 **Cost.** Each evaluation reads such files whole, a few times. Files on disks cost no more.
 

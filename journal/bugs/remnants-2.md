@@ -30,7 +30,7 @@ Each row has new seeds. The last find was fixed too, and no campaign has run sin
 | a table of rates' own parity | it is taken anew after a repair. Before, one flip there failed every later job of the node |
 | arrays' names, counts of exchanges | each is held twice, and compared |
 
-**Tests.** `Parities.*`, `Outputs.AFlipInWhatIsKeptOfTheFinishedFramesIsFoundAndSparesTheSaves`, `RegisterFlips.InAnArraysNameDoNotGetTheJobRefused`, and the case `remnants/flipped_digest_of_a_finished_movie`. The smaller parities have only the campaign.
+**Tests.** `Parities.*`, `Outputs.AFlipInWhatIsKeptOfTheFinishedFramesIsFoundAndSparesTheSaves`, `RegisterFlips.InAnArraysNameDoNotGetTheJobRefused`, and the case `flipped_bits/flipped_digest_of_a_finished_movie`. The smaller parities have only the campaign.
 
 **Cost.** Not timed. No check reads more than a few words for each tile or row of cells.
 

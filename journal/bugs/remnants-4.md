@@ -8,4 +8,4 @@
 
 **Fix.** It is in `Client::park`, which returns when the preview is due. Each caller writes that in its own way, and calls again. A callback would have had to enter Python from the thread of a call that is still open.
 
-**Test.** `test_python_too_writes_its_preview_early`, and `remnants/hung_write_to_a_folder_outlasts_the_notice`.
+**Test.** `test_python_too_writes_its_preview_early`, and `archives/hung_write_to_a_folder_outlasts_the_notice`.

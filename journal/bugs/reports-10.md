@@ -8,4 +8,4 @@
 
 **Fix.** What does not open is listed too, and is refused as damaged or newer. So are an axis's coordinates.
 
-**Test.** `test_a_dataset_that_does_not_open_is_not_passed_over` in `tests/formats/test_understood_files.py`; the case `reports/unreadable_dataset_is_passed_over`.
+**Test.** `test_a_dataset_that_does_not_open_is_not_passed_over` in `tests/formats/test_understood_files.py`; the case `files/unreadable_dataset_is_passed_over`.

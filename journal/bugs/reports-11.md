@@ -8,4 +8,4 @@
 
 **Fix.** The stored sizes are read first, and refused where they would place the image.
 
-**Test.** `test_an_images_header_is_checked` in `tests/formats/test_understood_files.py`; the case `reports/negative_voxel_size`.
+**Test.** `test_an_images_header_is_checked` in `tests/formats/test_understood_files.py`; the case `files/negative_voxel_size`.

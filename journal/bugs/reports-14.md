@@ -8,4 +8,4 @@
 
 **Fix.** In a netCDF file with no `_FillValue`, the type's default is a mark, but for bytes. Longer coordinates are cut, and shorter ones refused.
 
-**Test.** `test_limits_and_fills_leave_values_out` and `test_a_short_recording_keeps_its_clock`; the case `reports/netcdf_read_as_hdf5`.
+**Test.** `test_limits_and_fills_leave_values_out` and `test_a_short_recording_keeps_its_clock`; the case `files/netcdf_read_as_hdf5`.

@@ -8,6 +8,6 @@
 
 **Fix.** Virtual datasets, external storage and external links are refused, also for coordinates.
 
-**Test.** `test_links_are_followed_only_within_the_file` in `tests/formats/test_understood_files.py`; the case `reports/values_outside_the_file`.
+**Test.** `test_links_are_followed_only_within_the_file` in `tests/formats/test_understood_files.py`; the case `files/values_outside_the_file`.
 
 **Cost.** Virtual datasets were read before. They must now be copied, or passed as arrays.

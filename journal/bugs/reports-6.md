@@ -8,4 +8,4 @@
 
 **Fix.** `pick_member` refuses such a name.
 
-**Test.** `test_a_name_that_is_there_twice_is_refused` in `tests/formats/test_understood_files.py`; the case `reports/name_stored_twice`.
+**Test.** `test_a_name_that_is_there_twice_is_refused` in `tests/formats/test_understood_files.py`; the case `files/name_stored_twice`.

@@ -8,4 +8,4 @@
 
 **Fix.** Edges with an odd number of faces are refused. Where SurfaceNets' `BoundaryLabels` say which faces are outer ones, only those are used, so an enclosed patch is no cavity either.
 
-**Test.** `test_a_surface_needs_one_inside` in `tests/python/test_mesh_reading.py`; the case `reports/walls_between_labels`.
+**Test.** `test_a_surface_needs_one_inside` in `tests/python/test_mesh_reading.py`; the case `files/walls_between_labels`.

@@ -8,4 +8,4 @@
 
 **Fix.** A range of floats on packed integers is refused if its two readings differ for any value.
 
-**Test.** `test_limits_and_fills_leave_values_out` in `tests/python/test_one_meaning.py`; the case `reports/valid_range_in_ms`.
+**Test.** `test_limits_and_fills_leave_values_out` in `tests/python/test_one_meaning.py`; the case `files/valid_range_in_ms`.

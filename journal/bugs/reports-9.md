@@ -8,4 +8,4 @@
 
 **Fix.** The first of the label, the path and `NAME` that means something names it. Values and coordinates share one list of the unit's names.
 
-**Test.** `test_a_field_means_the_same_in_every_form` in `tests/python/test_one_meaning.py`; the case `reports/scales_named_by_hdf5`.
+**Test.** `test_a_field_means_the_same_in_every_form` in `tests/python/test_one_meaning.py`; the case `files/scales_named_by_hdf5`.

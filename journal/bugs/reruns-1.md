@@ -2,7 +2,7 @@
 
 **Found** by a model that ran the earlier bugs' long cases, and traced by another.
 
-**How it showed.** `recovery/coarse_trust_is_never_saved` stopped at an assertion about its own setup. With that mended, the fit was still running after its three rounds in both runs. The one that was let go on ended in the fourth.
+**How it showed.** `saves/coarse_trust_is_never_saved` stopped at an assertion about its own setup. With that mended, the fit was still running after its three rounds in both runs. The one that was let go on ended in the fourth.
 
 **The assertion** was outdated. The case's stimulus is weak, so since [pulls-3](pulls-3.md) a second search comes before the trust, which is evaluation 11 and no longer 5.
 The case now demands that no evaluation follows the one that it takes for the trust, and that its second fit gets there. It waits for that in proportion to the first fit's time. Its job, faults and verdict are as before.

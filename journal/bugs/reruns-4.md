@@ -8,14 +8,14 @@
 
 **Fix.** A node that has left a line starts no errand until it has the new leader's view (`Agent::run_errand`). The leader already sends an errand again if a node does not have it.
 
-**Tests.** `Forked.ANodeThatChangesLineRunsNoErrandUntilItHasThatLinesView`, and `reruns/restore_unpacks_into_the_former_life`, which is racy. That failed 3 of 3 before the fix, once on a real disk. With the fix it was run once, and held through its 40 restores.
+**Tests.** `Forked.ANodeThatChangesLineRunsNoErrandUntilItHasThatLinesView`, and `archives/restore_unpacks_into_the_former_life`, which is racy. That failed 3 of 3 before the fix, once on a real disk. With the fix it was run once, and held through its 40 restores.
 
 ## The cases that failed
 The long run's own output was not yet there, so these are the causes of repeats.
 
 | case | runs | what was seen |
 |---|---|---|
-| `residue/damaged_iteration_in_the_archive_is_not_mended` | 32 unchanged, and all held | Altered copies failed in two ways: by this bug, and because the fit ended before a starved client saw it run. The case now accepts an ended fit, if its recovery began at the shown iteration or later. This bug can still fail it |
-| `seats/two_leaders_take_turns` | 3 held, and the control | The long run's build had no simulator. The same holds for `rooms/shown_step_has_one_copy` |
-| `records/lost_disk_makes_running_nodes_restart` | 5 of 13 held, and 8 gave no verdict | In five, `status` showed no step in 60 s while the machine's disk stalled. In three the epoch ended for silence, before a restart could be named |
-| `bounds/later_inputs_lock_out_a_running_job`, `retries/backward_pass_is_unsaved_after_full_disks`, `leads/job_finishes_beside_a_fallback` | 3 each, and all held, most on tmpfs | They had failed during that stall |
+| `archives/damaged_iteration_in_the_archive_is_not_mended` | 32 unchanged, and all held | Altered copies failed in two ways: by this bug, and because the fit ended before a starved client saw it run. The case now accepts an ended fit, if its recovery began at the shown iteration or later. This bug can still fail it |
+| `keepers/two_leaders_take_turns` | 3 held, and the control | The long run's build had no simulator. The same holds for `disks/shown_step_has_one_copy` |
+| `keepers/lost_disk_makes_running_nodes_restart` | 5 of 13 held, and 8 gave no verdict | In five, `status` showed no step in 60 s while the machine's disk stalled. In three the epoch ended for silence, before a restart could be named |
+| `disks/later_inputs_lock_out_a_running_job`, `disks/backward_pass_is_unsaved_after_full_disks`, `saves/job_finishes_beside_a_fallback` | 3 each, and all held, most on tmpfs | They had failed during that stall |

@@ -9,6 +9,6 @@
 **Fix.** An offer carries the count of the operator's orders that the node had seen. `MemberEntry::is_drained` is the one place that judges, and it wants the present count. Clearing the flag on `resume` would not do, since an offer can come late.
 A backup can bring back both the word and its count. So a leader believes only what it has heard itself, and the node tells each new leader.
 
-**Test.** `NodesWord.*`, and `residue/drained_again_loses_results`.
+**Test.** `NodesWord.*`, and `saves/drained_again_loses_results`.
 
 **Cost.** One more field in the offer. After a change of leader, a drained node shows as draining for about half a second.

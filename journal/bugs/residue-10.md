@@ -8,7 +8,7 @@
 
 **Fix.** An iteration that this leader did not write counts only once it has been read back. The weekly pass reads it too. If it is damaged, the fit is behind and writes it again.
 
-**Test.** `ClusterArchives.NoIterationIsShownWhosePacksAreDamaged`, and `residue/damaged_iteration_in_the_archive_is_not_mended`.
+**Test.** `ClusterArchives.NoIterationIsShownWhosePacksAreDamaged`, and `archives/damaged_iteration_in_the_archive_is_not_mended`.
 
 **Cost.** A new leader reads one iteration of each unfinished fit.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The client repeats its submission every 10 s while it uploads. The leader renews the claim for the inputs that are still missing, without weighing it again. A new leader learns of the upload in the same way. No message has changed.
 
-**Tests.** `FillingDisks.AnUploadKeepsItsRoomForAsLongAsItsCallIsRepeated` for the leader. Only the case, `residue/slow_uploads_overbook_the_disks`, shows the client's part.
+**Tests.** `FillingDisks.AnUploadKeepsItsRoomForAsLongAsItsCallIsRepeated` for the leader. Only the case, `saves/slow_uploads_overbook_the_disks`, shows the client's part.
 
 **Cost.** One submission, with a search for its inputs, for each 10 s of an upload.
 

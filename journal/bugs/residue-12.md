@@ -8,6 +8,6 @@
 
 **Fix.** Nodes report them, and `status` has a warning of its own for them, since only the operator can end it. It does not keep dead nodes from being forgotten.
 
-**Test.** `ThirdMachine.WithoutRoomForItsCopiesIsWarnedOf`, and `residue/no_warning_of_third_copies_without_room`.
+**Test.** `ThirdMachine.WithoutRoomForItsCopiesIsWarnedOf`, and `disks/no_warning_of_third_copies_without_room`.
 
 **Cost.** One more field in the nodes' reports.

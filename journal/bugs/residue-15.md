@@ -9,6 +9,6 @@
 **Fix.** If a node restarts before it has given that word, its disk is recorded as in doubt. `status` warns until the leader has itself found all pieces of all jobs, and names the first job that lacks one (`leader/doubted_disks`). The search is the one that precedes forgetting a node.
 An identity for each disk was considered and not built. An older state of the same disk has the same identity, and the warning for a dead disk would never end.
 
-**Test.** `FirstMachine.ThatReturnsWithoutItsPiecesIsWarnedOfUntilTheyAreBackOrNotNeeded`, and `residue/first_machine_without_its_disk_ends_the_warning`.
+**Test.** `FirstMachine.ThatReturnsWithoutItsPiecesIsWarnedOfUntilTheyAreBackOrNotNeeded`, and `saves/first_machine_without_its_disk_ends_the_warning`.
 
 **Cost.** One more field in a node's record. After such a restart with the right disk, the warning lasts a second and 0.1 s for each kept job.

@@ -8,6 +8,6 @@
 
 **Fix.** With its room, a node now tells what each job's checkpoints take. The leader adds back those of the jobs that have ended.
 
-**Test.** `Calls.AJobThatFollowsACancelledOneGetsTheRoomOfItsCheckpoints`, and `residue/job_after_a_cancel_keeps_few_checkpoints`.
+**Test.** `Calls.AJobThatFollowsACancelledOneGetsTheRoomOfItsCheckpoints`, and `saves/job_after_a_cancel_keeps_few_checkpoints`.
 
 **Cost.** A small map in each node's record.

@@ -12,7 +12,7 @@
 - While a piece of the last save is on no disk, the driver has the registers that it reuses written again, with a fit's next iteration or the next beat.
 - A result always offers its reused items again, under their old names, also those of earlier epochs. A holder reads its copy from the disk, and replaces it if it is damaged. So damage that nobody has found yet is mended too.
 
-**Test.** `TwoMachines.*` in `tests/sim/second_copies_test.cpp`, two tests of `CoarseFit`, and `residue/fit_is_done_without_its_field`.
+**Test.** `TwoMachines.*` in `tests/sim/second_copies_test.cpp`, two tests of `CoarseFit`, and `saves/fit_is_done_without_its_field`.
 
 **Cost.** The holders read a result's early arrays once more, while its other arrays are written. After any damage, all running jobs' saves are looked up before they are shown, until their epochs end.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `FixedSaves` keeps one pace for dense beats and one for sleeping ones. The first of each kind is planned by the cost model, with at least four saves in a long pass.
 
-**Test.** `UnsavedStretches.AnIslandStopsNoSaveOfADenseRerunThatIsFarSlower`, and `residue/dense_rerun_is_hardly_saved`.
+**Test.** `UnsavedStretches.AnIslandStopsNoSaveOfADenseRerunThatIsFarSlower`, and `saves/dense_rerun_is_hardly_saved`.
 
 **Cost.** The saves that were missing.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `SaveIo` also says so once steps' saves have failed for five limits of silence, with no success between and not for lack of room. The leader then moves the job as for any stuck node. Only the time between failures counts, so one failure before a long `save_every` moves nothing.
 
-**Test.** `UnsavedStretches.ANodeWhoseSavesKeepFailingIsStuckUnlessTheDisksAreFull`, and `residue/cut_off_node_saves_nothing`.
+**Test.** `UnsavedStretches.ANodeWhoseSavesKeepFailingIsStuckUnlessTheDisksAreFull`, and `saves/cut_off_node_saves_nothing`.
 
 **Cost.** The move gives up the work since the last save, at most three times in a row.
 

@@ -9,7 +9,7 @@
 **Fix.** The leader keeps the shown save whole, under `state/shown/`. If a driver would go back behind it, the job goes on from the shown save instead. If a piece of that is missing too, the job goes further back, and returns once the pieces do, as it does to a held save.
 `saves::needs_of` is now the one list of a save's items that decides what is freed.
 
-**Test.** `LaterSavesAreLost.*` in `tests/sim`, and `residue/crash_goes_behind_a_sound_shown_step`.
+**Test.** `LaterSavesAreLost.*` in `tests/sim`, and `saves/crash_goes_behind_a_sound_shown_step`.
 
 **Cost.** A new kind of record. After a loss nearly every save is unshown for some milliseconds, so it is written only at the leader's next tick. A piece that both saves lack costs one more epoch.
 

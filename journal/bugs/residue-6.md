@@ -9,7 +9,7 @@
 **Fix.** After 4 s the job frees only what unrecorded saves have left, and the checkpoints behind its saved step. That step can still be resumed from.
 The step itself goes only after a further 30 s, or as long as the evaluation has run. That is the wait for a missing piece, and for the same reason: it at most doubles the cost. Then the earlier beats go.
 
-**Test.** `FullDisks.AResultTakesTheSavedStepsRoomOnlyAsTheLastResort`, and `residue/job_deletes_its_save_and_crashes`.
+**Test.** `FullDisks.AResultTakesTheSavedStepsRoomOnlyAsTheLastResort`, and `saves/job_deletes_its_save_and_crashes`.
 
 **Cost.** A result that does need the saved step's room comes at least 30 s later, once in an epoch.
 

@@ -22,7 +22,7 @@ It does not, and the job returned wrong gradients and frames: [steps-1](steps-1.
 
 If another block reports a flip with no such proof, that one counts.
 
-**Tests.** `Flips.BetweenFrequentSavesAreRepairedAndMostlyFromTheLastOne`, and `residue/one_flip_in_reverse_costs_the_whole_run`, which now redoes 512 steps. Three campaigns ran with a save every 16 steps, and compared the digest and all values:
+**Tests.** `Flips.BetweenFrequentSavesAreRepairedAndMostlyFromTheLastOne`, and `flipped_bits/one_flip_in_reverse_costs_the_whole_run`, which now redoes 512 steps. Three campaigns ran with a save every 16 steps, and compared the digest and all values:
 
 | flips | in | would have mattered | went on from a step | began the pass again | crashed | wrong |
 |---|---|---|---|---|---|---|
@@ -40,13 +40,13 @@ Their jobs are cardiac, with sleeping tiles. No campaign has had a stencil model
 
 Since [retries-1](retries-1.md), every save checks them, and they never change. So a parity that is off by one bit proves a flip after the block's last save, even at a pass's first check (`Block::check_cell_tables`). It does not overrule another check of memory that has already failed without such proof.
 
-**Tests.** `RegisterFlips.InTheTablesOfCellsSpareTheSavesIfOneBitShows`, and `residue/flipped_table_costs_the_whole_run`. One campaign flipped bits of these tables alone, in 16 simulated jobs with a save every 16 steps. Of 400 flips, 193 would have mattered. 154 were repaired, 139 of them from a saved step. 39 crashed their process, and none gave a wrong result.
+**Tests.** `RegisterFlips.InTheTablesOfCellsSpareTheSavesIfOneBitShows`, and `flipped_bits/flipped_table_costs_the_whole_run`. One campaign flipped bits of these tables alone, in 16 simulated jobs with a save every 16 steps. Of 400 flips, 193 would have mattered. 154 were repaired, 139 of them from a saved step. 39 crashed their process, and none gave a wrong result.
 
 **Cost.** None.
 
 ## What 0.5.0 left open
 
-A flip in a register, a cached ghost, a padded vector, the job's description or the driver still costs the beat: `residue/flipped_map_costs_the_whole_run`. None of their checks gives the proof:
+A flip in a register, a cached ghost, a padded vector, the job's description or the driver still costs the beat: `flipped_bits/flipped_map_costs_the_whole_run`. None of their checks gives the proof:
 
 - A save checks only the registers that were read since the last check, and a pass may keep a pointer into one, such as a lead field. Sparing the saves would rest on an audit of every such pointer. That is the guess which gave [steps-1](steps-1.md).
 - The padded vectors have one running parity, which is compared at the pass's end.

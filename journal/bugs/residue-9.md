@@ -11,12 +11,12 @@
 
 After an upgrade, a `verify` now starts again, as the manual says. It used to keep its finished runs.
 
-**Test.** `UnsavedStretches.VerifyGoesOnWithinItsRuns` and `VerifySavesNoStepBesideWhatAnEarlierRunHadKept`, `Endings.AnUpgradeKeepsNoRunOfAVerification`, and `residue/verify_crash_repeats_its_run`.
+**Test.** `UnsavedStretches.VerifyGoesOnWithinItsRuns` and `VerifySavesNoStepBesideWhatAnEarlierRunHadKept`, `Endings.AnUpgradeKeepsNoRunOfAVerification`, and `saves/verify_crash_repeats_its_run`.
 
 **Cost.** On a cluster, `verify` now takes a gradient's room on the disks, and its time to save.
 
 **A second fix.** The tangent run and its transpose were not evaluations, and a crash in one still repeated that run. Both now are (`Evaluator::run_linearised_beat`). A save of the tangent run holds the tangents of the state and of the samples beside the samples. It checks no parities, since that run keeps none and gives no result.
-`UnsavedStretches.VerifyGoesOnWithinItsTangentRunAndItsTranspose`, `Sources.VerifyGivesTheSameFiguresAfterCrashesInItsTangentRunAndTranspose` and `residue/verify_crash_repeats_its_transpose` show it.
+`UnsavedStretches.VerifyGoesOnWithinItsTangentRunAndItsTranspose`, `Sources.VerifyGivesTheSameFiguresAfterCrashesInItsTangentRunAndTranspose` and `saves/verify_crash_repeats_its_transpose` show it.
 
 **Its cost.** A `verify` may need memory for a larger save. Its status counts two more evaluations before the Taylor test. So two tests and two cases that aim at a run by its number now have other numbers, for the same runs.
 

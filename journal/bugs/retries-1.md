@@ -8,7 +8,7 @@
 
 **Fix.** `Block::check_problem`, which runs before each save, checks them too.
 
-**Test.** `RegisterFlips.AreCaughtInTheTablesOfCells` now demands that no step is saved between the flip and its finding. Also `retries/recovery_hides_a_flipped_table`.
+**Test.** `RegisterFlips.AreCaughtInTheTablesOfCells` now demands that no step is saved between the flip and its finding. Also `flipped_bits/recovery_hides_a_flipped_table`.
 
 **Cost.** Each save reads the tables once more. That was not timed.
 

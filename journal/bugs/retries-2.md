@@ -8,7 +8,7 @@
 
 **Fix.** The epoch ends once the cotangents have come. The next one shows no maps, so this can't repeat. That replaces the special case of [steps-3](steps-3.md).
 
-**Test.** `Pause.TheReversePassIsSavedThoughTheMapsTookTheRoomOfTheSavedStep`, and `retries/backward_pass_is_unsaved_after_full_disks`.
+**Test.** `Pause.TheReversePassIsSavedThoughTheMapsTookTheRoomOfTheSavedStep`, and `disks/backward_pass_is_unsaved_after_full_disks`.
 
 **Cost.** Such a job computes its forward pass twice, even without a crash.
 

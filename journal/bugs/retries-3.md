@@ -11,7 +11,7 @@ An errand's failure counts for that once no other has gone well for 2 s. A slow 
 
 **Wrong guess.** That each try renewed a request's time limit. Only one that gets further does, so fewer tries would not have helped.
 
-**Test.** `test_a_fit_that_is_told_to_end_leaves_a_write_that_hangs`, and `retries/hung_bucket_outlasts_the_notice`.
+**Test.** `test_a_fit_that_is_told_to_end_leaves_a_write_that_hangs`, and `archives/hung_bucket_outlasts_the_notice`.
 
 **Cost.** A long write to an archive that has just recovered, or by a node that stands in, can be cut off. The iteration is then only in the preview.
 

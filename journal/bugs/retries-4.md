@@ -8,7 +8,7 @@
 
 **Fix.** Only `InvalidObjectState` and `KMS.DisabledException` count as lasting. Any other answer refuses the run, and the next run looks again.
 
-**Test.** `test_no_fit_starts_afresh_for_an_error_that_may_pass`, and `retries/one_throttled_read_restarts_an_upgraded_fit`.
+**Test.** `test_no_fit_starts_afresh_for_an_error_that_may_pass`, and `upgrades/one_throttled_read_restarts_an_upgraded_fit`.
 
 **Cost.** `AccessDenied` for another job's folder refuses a new fit, as in 0.4.0.
 

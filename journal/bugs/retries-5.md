@@ -8,4 +8,4 @@
 
 **Fix.** Such an entry still gives its pieces to nodes that lack them. It is then written again as before.
 
-**Test.** `ClusterArchives.AStoppedFitsInputsComeBackFromTheEntryOfItsRun`, and `retries/restored_stopped_fit_loses_its_inputs`.
+**Test.** `ClusterArchives.AStoppedFitsInputsComeBackFromTheEntryOfItsRun`, and `archives/restored_stopped_fit_loses_its_inputs`.

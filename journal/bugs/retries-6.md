@@ -8,7 +8,7 @@
 
 **Fix.** A setback keeps the later of the two terms. A restore from the archive records the term of its last head.
 
-**Test.** `ClusterArchives.TheLastMachineKnowsItAfterRestoringAnOldBackup`, and `retries/last_machine_loses_the_archive_at_a_restore`.
+**Test.** `ClusterArchives.TheLastMachineKnowsItAfterRestoringAnOldBackup`, and `archives/last_machine_loses_the_archive_at_a_restore`.
 
 **Cost.** None.
 

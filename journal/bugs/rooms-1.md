@@ -8,7 +8,7 @@
 
 **Fix.** The second pass counts afresh (`Replicator::advance`).
 
-**Test.** `ThirdCopies.MakeWayForLastCopiesOnMoreFullDisksThanAWriteTries`, and `rooms/many_full_disks_make_no_room`.
+**Test.** `ThirdCopies.MakeWayForLastCopiesOnMoreFullDisksThanAWriteTries`, and `disks/many_full_disks_make_no_room`.
 
 **Cost.** Up to 16 more offers for such a piece.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A beat's time no longer counts what its saves may have taken, down to the time that its threads computed.
 
-**Test.** The case `rooms/slow_disks_hold_each_beat`, which needs root. It has no small test.
+**Test.** The case `disks/slow_disks_hold_each_beat`, which needs root. It has no small test.
 
 **Cost.** Such jobs save a little less often.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The leader keeps each upload that it has asked for, with the size of its job's result (`queues/fresh_bytes`). While any is under way, another begins only if all of them fit beside the largest of their results. Otherwise they go in turn.
 
-**Test.** `FillingDisks.InputsThatComeSideBySideLeaveRoomForTheFirstResult`, and `rooms/sweep_submitted_at_once_locks_itself_out`.
+**Test.** `FillingDisks.InputsThatComeSideBySideLeaveRoomForTheFirstResult`, and `disks/sweep_submitted_at_once_locks_itself_out`.
 
 **Cost.** On nearly full disks, a `submit` that is killed holds up others for half a minute or more.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The level is scanned, and the window is gone: see [fits of repolarisation](../fits-of-repolarisation.md).
 
-**Test.** `test_a_late_spike_does_not_pass_for_the_t_wave`, and `rungs/late_spike_passes_for_the_t_wave`.
+**Test.** `test_a_late_spike_does_not_pass_for_the_t_wave`, and `durations/late_spike_passes_for_the_t_wave`.

@@ -8,6 +8,6 @@
 
 **Fix.** `states_a_multiple` doubts any figure that it has not read whole, and a factor after the unit.
 
-**Test.** `test_a_multiple_of_a_unit_is_a_doubt`, and `rungs/multiples_in_titles_are_taken_for_millivolts`.
+**Test.** `test_a_multiple_of_a_unit_is_a_doubt`, and `files/multiples_in_titles_are_taken_for_millivolts`.
 
 **Cost.** `units: 1e-3 V` is a doubt too.

@@ -8,4 +8,4 @@
 
 **Fix.** The default is 1 in every job, since [conduction is fitted apart](../fits-of-repolarisation.md). A job that repeats such a fit of 0.5.0 must state that release's 0.1.
 
-**Test.** `test_a_fit_and_its_function_weigh_durations_alike`, and `rungs/repeated_fit_has_another_loss`.
+**Test.** `test_a_fit_and_its_function_weigh_durations_alike`, and `continued_jobs/repeated_fit_has_another_loss`.

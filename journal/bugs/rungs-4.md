@@ -8,4 +8,4 @@
 
 **Fix.** Conduction is fitted without the durations: see [fits of repolarisation](../fits-of-repolarisation.md).
 
-**Test.** `test_short_durations_make_no_slow_tissue`, and `rungs/advised_weight_digs_a_false_scar`.
+**Test.** `test_short_durations_make_no_slow_tissue`, and `fits/advised_weight_digs_a_false_scar`.

@@ -8,6 +8,6 @@
 
 **Fix.** A unit that has a figure of its own is that figure's, and so a doubt. So are the volts of a qualified voltage, as in `Lamp voltage in V`, above values that no heart gives in volts. Neither rule needs to know the word.
 
-**Test.** `test_the_unit_of_a_setting_scales_no_values`, and `seams/stimulus_voltage_scales_the_ecg`.
+**Test.** `test_the_unit_of_a_setting_scales_no_values`, and `signals/stimulus_voltage_scales_the_ecg`.
 
 **Cost.** An amplifier's output under `Amplified signal in V` is now a doubt.

@@ -8,4 +8,4 @@
 
 **Fix.** That of [seams-3](seams-3.md), with its costs: both folders are kept up to date, and the records name their heads.
 
-**Test.** `ClusterArchives.NoCopyPassesForTheArchiveWhileItsLastMountFails`, and `seams/refused_copy_of_the_same_term_wins`.
+**Test.** `ClusterArchives.NoCopyPassesForTheArchiveWhileItsLastMountFails`, and `archives/refused_copy_of_the_same_term_wins`.

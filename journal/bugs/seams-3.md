@@ -13,7 +13,7 @@ This also fixes [seams-2](seams-2.md), [cellars-3](cellars-3.md) and [wardens-4]
 **Wrong first tries.** A node that could not list its folder was always waited for. One without the mount then kept an emptied archive behind for good. It is now let go once two machines share a folder that was found empty, but not for a copy.
 Seeds 66 and 121 of the test showed two more. A head whose put met a change of mount tied the nodes to a folder that was gone. And when a copy was told from its original, the silent nodes all stayed with one of the two.
 
-**Test.** `ClusterArchives.WhatItIsSaidToHaveIsInEachNodesFolder`, and `seams/unmounted_node_lets_an_old_copy_win`. Five tests had demanded that a copy is not written, or that jobs stay behind beside one. They now demand the jobs in both folders, and nothing shown while one is out of reach.
+**Test.** `ClusterArchives.WhatItIsSaidToHaveIsInEachNodesFolder`, and `archives/unmounted_node_lets_an_old_copy_win`. Five tests had demanded that a copy is not written, or that jobs stay behind beside one. They now demand the jobs in both folders, and nothing shown while one is out of reach.
 
 **Cost.**
 - A wrong folder that is kept gets the whole archive, even on a node's own disk. If it can't be written, jobs count as behind, though the others have them.

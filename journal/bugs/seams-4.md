@@ -10,7 +10,7 @@
 So uploads no longer bring a job to where its frames take its saved step.
 The frames that a job had passed 15 to 30 s ago no longer count as still to be written.
 
-**Tests.** `FillingDisks.InputsLeaveRoomForARunningJobsSavesUnlessTheyAreTiny`, `InputsLeaveNoRoomForTheFramesThatAJobHasWritten`, and `seams/uploads_take_the_room_of_saves`, where 11 of Ben's jobs are now taken. `FullDisks.FramesTakeTheSavedStepsRoomAsTheLastResort` now asserts that the step went, and not within five minutes.
+**Tests.** `FillingDisks.InputsLeaveRoomForARunningJobsSavesUnlessTheyAreTiny`, `InputsLeaveNoRoomForTheFramesThatAJobHasWritten`, and `archives/uploads_take_the_room_of_saves`, where 11 of Ben's jobs are now taken. `FullDisks.FramesTakeTheSavedStepsRoomAsTheLastResort` now asserts that the step went, and not within five minutes.
 
 **Cost.** On small disks `submit` waits sooner. Beside a job whose saves need all the room, all but tiny uploads wait for its end. A job's record has two more numbers.
 

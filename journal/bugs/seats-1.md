@@ -6,4 +6,4 @@
 
 **Fix.** It does so only if a disk is full, and otherwise says that too few machines are up.
 
-**Test.** `ZoneWarnings.AskWhetherTheOthersCouldSave`, and `seats/empty_disks_are_said_to_lack_room`.
+**Test.** `ZoneWarnings.AskWhetherTheOthersCouldSave`, and `keepers/empty_disks_are_said_to_lack_room`.

@@ -10,4 +10,4 @@
 
 **Not tried.** A ballast file of the node's own, beside sparse logs. A read needs no witness if its record had one, but a new leader does not know that. A removal can't be confirmed without one, since the first zone's loss would bring the job back without its pieces.
 
-**Tests.** `seats/full_zone_forbids_remove`, and `seats/zone_that_stays_full_forbids_remove`, in which the other program takes the freed room too. Both are expected to fail.
+**Tests.** `keepers/full_zone_forbids_remove`, and `keepers/zone_that_stays_full_forbids_remove`, in which the other program takes the freed room too. Both are expected to fail.

@@ -12,6 +12,6 @@
 
 **Fix of seats-5.** The only witness's seat may go to a node with a defect, and as a last resort to one that has lagged.
 
-**Test.** `Witness.ThatDiesIsReplacedEvenByANodeWithADefect` and `seats/dead_keeper_keeps_the_last_witness_out`. `Witness.WhoseEtcdStandsStillStartsAnother` and `seats/paused_etcd_stops_two_zones`.
+**Test.** `Witness.ThatDiesIsReplacedEvenByANodeWithADefect` and `keepers/dead_keeper_keeps_the_last_witness_out`. `Witness.WhoseEtcdStandsStillStartsAnother` and `keepers/paused_etcd_stops_two_zones`.
 
 **Cost.** While such a learner can't follow, a draining keeper may wait two minutes for its successor. A witness whose etcd gets no processor for 10 s joins anew.

@@ -6,6 +6,6 @@
 
 **Fix.** A `forget` that leaves one machine puts its disks in doubt too, until all jobs' pieces are found with their copies.
 
-**Test.** `FirstMachinesWord.IsNotEnoughOnceItHasBeenAloneAgain`, and `seats/regrown_cluster_hides_a_missing_disk`.
+**Test.** `FirstMachinesWord.IsNotEnoughOnceItHasBeenAloneAgain`, and `keepers/regrown_cluster_hides_a_missing_disk`.
 
 **Left.** In a cluster that was made with several machines, lost results show only as refused jobs.

@@ -8,6 +8,6 @@
 
 **Fix.** For ten minutes after it has given way, a keeper waits two leases before it claims, so every other keeper comes first.
 
-**Tests.** `HalfWorking.KeepersThatGiveWayDoNotHandTheLeadToEachOther`, and `seats/two_leaders_take_turns`. A model later showed it on three real nodes, where the third now leads after two turns.
+**Tests.** `HalfWorking.KeepersThatGiveWayDoNotHandTheLeadToEachOther`, and `keepers/two_leaders_take_turns`. A model later showed it on three real nodes, where the third now leads after two turns.
 
 **Cost.** If only such keepers are left, a lost leader is replaced after two leases.

@@ -8,7 +8,7 @@
 
 **Fix.** A result is outranked only if a restore has replaced records that had it (`ForgottenRecord::revived`). Otherwise it stands, and `status` says `has: an earlier result`. A cancelled or refused end is still always outranked.
 
-**Test.** `ClusterArchives.OnlyARestoreThatKnewOfAResultTakesItBack`, and `shelves/old_records_bury_an_archived_result`.
+**Test.** `ClusterArchives.OnlyARestoreThatKnewOfAResultTakesItBack`, and `archives/old_records_bury_an_archived_result`.
 
 **Cost.** A new field in the records.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Ended jobs that the last head had as complete come after all others.
 
-**Test.** `ClusterArchives.ANewJobGoesAheadOfThoseThatAreOnlyCompared`, and `shelves/new_job_waits_behind_the_comparison`.
+**Test.** `ClusterArchives.ANewJobGoesAheadOfThoseThatAreOnlyCompared`, and `archives/new_job_waits_behind_the_comparison`.
 
 **Cost.** On a busy archive, old jobs count as behind for longer.

@@ -11,7 +11,7 @@
 **Fix.** The archive is the folder with the head that the records name. Another that two machines share stands in for it, and takes its place in the records only once every machine has been heard. Each is asked as soon as it answers.
 Machines are no longer counted. A folder that loses this way is no longer said to have any job.
 
-**Test.** `ClusterArchives.NodesThatShareAWrongFolderDoNotOutvoteTheArchive` and `AWrongFolderIsLeftOnceNodesThatSeeTheArchiveAreBack`, `shelves/two_blind_nodes_outvote_the_archive` and `shelves/blind_nodes_start_first`.
+**Test.** `ClusterArchives.NodesThatShareAWrongFolderDoNotOutvoteTheArchive` and `AWrongFolderIsLeftOnceNodesThatSeeTheArchiveAreBack`, `archives/two_blind_nodes_outvote_the_archive` and `archives/blind_nodes_start_first`.
 
 **Cost.** Every node lists the heads twice in each term. A new leader waits up to a second more if one is silent.
 

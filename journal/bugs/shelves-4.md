@@ -8,7 +8,7 @@
 
 **Fix.** Once such a fit's end is archived, its inputs are written again with the ended records, and it is behind until then. Without its end, it comes back as a result whose arrays are lost.
 
-**Test.** `ClusterArchives.AStoppedFitWhoseEndIsDamagedDoesNotRunAgain`, and `shelves/stopped_fit_returns_as_another_result`.
+**Test.** `ClusterArchives.AStoppedFitWhoseEndIsDamagedDoesNotRunAgain`, and `archives/stopped_fit_returns_as_another_result`.
 
 **Cost.** One more write of a stopped fit's inputs.
 

@@ -9,7 +9,7 @@
 **Fix.** The records keep the term of the last head that was known to be in the shared folder. If no other machine answers, a folder with a head of that term counts.
 A later term's head is not enough, since a leader writes its first to any folder that it finds.
 
-**Test.** `ClusterArchives.TheLastMachineUsesOnlyAFolderThatOthersHadSeen`, and `shelves/last_machine_cannot_use_the_archive`.
+**Test.** `ClusterArchives.TheLastMachineUsesOnlyAFolderThatOthersHadSeen`, and `archives/last_machine_cannot_use_the_archive`.
 
 **Cost.** A stored field, `ForgottenRecord::shared_term`, and one write of the records in each term. The last machine first waits 10 s for another.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The only machine of one of two zones limits the room to its own.
 
-**Test.** `Disks.OfALoneZoneGainNothingFromThirdCopiesAndLimitNothingOnceDrained`, and `sieves/second_movie_fills_the_smaller_zone`.
+**Test.** `Disks.OfALoneZoneGainNothingFromThirdCopiesAndLimitNothingOnceDrained`, and `disks/second_movie_fills_the_smaller_zone`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Room is counted by zone only while two zones have a node that is not draining.
 
-**Test.** That of [sieves-1](sieves-1.md), and `sieves/drained_zone_refuses_a_job_that_fits`.
+**Test.** That of [sieves-1](sieves-1.md), and `disks/drained_zone_refuses_a_job_that_fits`.
 
 **Cost.** None. A first fix also left out zones that were down, and caused [pegs-1](pegs-1.md).

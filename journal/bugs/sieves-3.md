@@ -8,7 +8,7 @@
 
 **Fix.** It is still written beside the first, so that one of them is always whole. Then it takes the first's name, and that is deleted.
 
-**Test.** `test_a_later_preview_takes_the_place_of_the_early_one`, and `sieves/early_preview_goes_stale`.
+**Test.** `test_a_later_preview_takes_the_place_of_the_early_one`, and `fits/early_preview_goes_stale`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The `Ending` records that the sites have been examined. Those of earlier releases lack that field, so their sites are examined when the fit goes on.
 
-**Test.** `Sources.AnUpgradeTriesTheSitesOfAFitWhoseSearchHasEnded`, and `sieves/upgraded_trust_skips_the_weak_sites_trial`.
+**Test.** `Sources.AnUpgradeTriesTheSitesOfAFitWhoseSearchHasEnded`, and `upgrades/upgraded_trust_skips_the_weak_sites_trial`.
 
 **Cost.** One more field in a fit's state. Such a fit may search a second time, as any other does.
 

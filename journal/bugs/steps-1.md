@@ -9,7 +9,7 @@
 
 **Fix.** The attempt is undone: after any failed check, no save of the unfinished beats is used.
 
-**Test.** `FailedChecks.NoSaveOfTheBeatIsTrustedAfterAFlipInMemory` for the rule, and `steps/trusted_save_holds_a_flipped_table` for the wrong values.
+**Test.** `FailedChecks.NoSaveOfTheBeatIsTrustedAfterAFlipInMemory` for the rule, and `flipped_bits/trusted_save_holds_a_flipped_table` for the wrong values.
 
 **Cost.** A flipped bit costs the beat, as in 0.4.0.
 

@@ -8,7 +8,7 @@
 
 **Fix.** That part of the fix is undone. Frames take checkpoints, but never the saved step, and the saves go on once there is room.
 
-**Test.** `FullDisks.FramesLeaveTheSavedStepForMinutesAndTheSavesGoOn`, and `steps/movie_is_unsaved_after_full_disks`.
+**Test.** `FullDisks.FramesLeaveTheSavedStepForMinutesAndTheSavesGoOn`, and `disks/movie_is_unsaved_after_full_disks`.
 
 **Since.** Frames take the step after 5 minutes: see [passes-2](passes-2.md). For a paused gradient's maps, see [retries-2](retries-2.md).
 

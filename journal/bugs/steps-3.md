@@ -8,6 +8,6 @@
 
 **Fix.** Inherited checkpoints stay for as long as the saved step does. If a pause's maps take that step's room in a resumed beat, the epoch ends with that record, and the next plans without them.
 
-**Test.** `FullDisks.FramesLeaveTheCheckpointsThatAResumedBeatHasYetToLoad`, `Pause.AResumedBeatWhoseMapsTakeTheRoomOfItsSavesLooksForThemNoMore`, and `steps/resumed_movie_deletes_what_it_needs`.
+**Test.** `FullDisks.FramesLeaveTheCheckpointsThatAResumedBeatHasYetToLoad`, `Pause.AResumedBeatWhoseMapsTakeTheRoomOfItsSavesLooksForThemNoMore`, and `saves/resumed_movie_deletes_what_it_needs`.
 
 **Cost.** A resumed beat frees less room for its frames, so they may wait for other files to go.

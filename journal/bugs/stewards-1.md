@@ -8,7 +8,7 @@
 
 **Fix.** A bucket's transfers say when they have got further, and their patience begins anew.
 
-**Test.** `test_a_transfer_that_advances_has_no_time_limit`, and `stewards/slow_bucket_never_catches_up`.
+**Test.** `test_a_transfer_that_advances_has_no_time_limit`, and `archives/slow_bucket_never_catches_up`.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ A third copy of the name decides between the other two.
 
 **Not chosen.** A name that follows from the host's name and address. Two clones would get the same one once an address is given out again.
 
-**Tests.** `GuardStory.AKeeperThatHasLostItsNameWithItsDiskStopsNoRestart` and the two after it, `test_a_flipped_bit_in_a_folders_name_is_outvoted`, and `stewards/keeper_that_named_itself_stops_a_restart`, also with `flip`.
+**Tests.** `GuardStory.AKeeperThatHasLostItsNameWithItsDiskStopsNoRestart` and the two after it, `test_a_flipped_bit_in_a_folders_name_is_outvoted`, and `archives/keeper_that_named_itself_stops_a_restart`, also with `flip`.
 
 **Cost.** A field in the keepers' reports, and a file in each data folder. The old name shows as down until it is forgotten. A new machine that gets the address of a keeper which is merely off uses up the one bad disk that three keepers bear, as it already did at a listed address.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The leader's review recalls every ended job that keeps arrays (`LostResults::look_after`).
 
-**Test.** `ClusterArchives.TheArraysOfAJobThatIsNotDoneComeBackUnasked`, and `stewards/restored_preview_is_on_no_node`.
+**Test.** `ClusterArchives.TheArraysOfAJobThatIsNotDoneComeBackUnasked`, and `archives/restored_preview_is_on_no_node`.
 
 **Cost.** One search for each such job in each review.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Both are a doubt.
 
-**Test.** `stitches/pacers_unit_scales_the_signals`, which is in the quick set, and failed before.
+**Test.** `files/pacers_unit_scales_the_signals`, which is in the quick set, and failed before.
 
 **Cost.** The second title is sound, and is refused.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a result's own names are spared, and figures of minutes, doses and degrees.
 
-**Test.** `stitches/map_of_another_level_is_taken_again`, which is in the quick set, and failed before.
+**Test.** `files/map_of_another_level_is_taken_again`, which is in the quick set, and failed before.
 
 **Cost.** None.

@@ -8,9 +8,9 @@
 
 **Fix, of a part.** The process that took the state also knows it by its arrays' hashes.
 
-**Test.** `test_a_final_state_goes_on_in_the_velocities_that_made_it`, and `stitches/copied_final_state_is_refused`. Both failed before.
+**Test.** `test_a_final_state_goes_on_in_the_velocities_that_made_it`, and `continued_jobs/copied_final_state_is_refused`. Both failed before.
 
 **Cost.** Such a state is hashed when it is taken, and a copy when a job is made of it.
 
-**Still open.** Another process doubts it: `stitches/final_state_in_another_process_is_refused`. A pickled `Job` or `Result` carries the mark.
+**Still open.** Another process doubts it: `continued_jobs/final_state_in_another_process_is_refused`. A pickled `Job` or `Result` carries the mark.
 A plain `dict` of plain arrays has no place for one. A subclass of `dict` is a leaf to JAX, `np.save` warns of a dtype's metadata, and marked keys would pass with any values.

@@ -9,7 +9,7 @@
 **Fix.** That now holds only where an element of the bath lies within the thickness and three cells of the joint. Elsewhere pieces that touch are joined, as without a bath.
 Asking only whether the bath had parted the two pieces would have let a bath that runs along a seam conduct.
 
-**Test.** `stitches/speck_of_bath_refuses_a_seam`, which failed before, and `stitches/bath_along_a_seam_conducts`. Both are in the quick set.
+**Test.** `meshes/speck_of_bath_refuses_a_seam`, which failed before, and `meshes/bath_along_a_seam_conducts`. Both are in the quick set.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The leader looks only for what a driver would wait for: the inputs, and a fit's kept registers. The next driver then misses the checkpoint and goes back, as after any such loss.
 
-**Test.** `Sharing.SuchAJobWaitsOnlyForWhatItCannotComputeAgain`, which failed before, and `stitches/job_stays_refused_after_its_input_returns`.
+**Test.** `Sharing.SuchAJobWaitsOnlyForWhatItCannotComputeAgain`, which failed before, and `disks/job_stays_refused_after_its_input_returns`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@
 
 **Rejected.** Counting only one resend as progress, or heeding a listing that fails quickly. Each is one more guess, and the second misses a bucket that refuses only writes.
 
-**Test.** `test_a_preview_does_not_wait_for_a_slow_write_that_may_yet_fail`, `stokers/failing_resends_outlast_the_notice` and `stokers/gateway_timeouts_outlast_the_notice`. In both cases the preview now comes after 21 s. As the tester wrote them, they timed the exit in its place. They now time the preview, and demand the exit code 3 afterwards.
+**Test.** `test_a_preview_does_not_wait_for_a_slow_write_that_may_yet_fail`, `archives/failing_resends_outlast_the_notice` and `archives/gateway_timeouts_outlast_the_notice`. In both cases the preview now comes after 21 s. As the tester wrote them, they timed the exit in its place. They now time the preview, and demand the exit code 3 afterwards.
 
 **Cost.** A slow archive causes one needless preview, which stays if `run` is killed.
 

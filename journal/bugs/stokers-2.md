@@ -10,4 +10,4 @@
 
 **Fix.** [A seat names its machine](../seats-and-machines.md), so the cure no longer widens the loss.
 
-**Test.** `stokers/no_stand_in_at_a_listed_address`.
+**Test.** `archives/no_stand_in_at_a_listed_address`.

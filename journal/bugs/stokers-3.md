@@ -8,6 +8,6 @@
 
 **Fix.** It clears that list too.
 
-**Test.** `ErrorBars.AnUpgradeAmidTheFramesFindsThemAgain`, `stokers/upgrade_amid_a_fits_movie` and `stokers/cluster_upgrade_amid_a_fits_movie`.
+**Test.** `ErrorBars.AnUpgradeAmidTheFramesFindsThemAgain`, `upgrades/upgrade_amid_a_fits_movie` and `upgrades/cluster_upgrade_amid_a_fits_movie`.
 
 **Cost.** None.

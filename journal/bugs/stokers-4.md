@@ -8,7 +8,7 @@
 
 **Fix.** A state with such a trial stays as it is, since no earlier release wrote one.
 
-**Test.** `Sources.AFitThatIsTakenBackBeforeItsTrustEndsAlike`, and `stokers/upgraded_fit_with_a_weak_site_is_not_restored`.
+**Test.** `Sources.AFitThatIsTakenBackBeforeItsTrustEndsAlike`, and `upgrades/upgraded_fit_with_a_weak_site_is_not_restored`.
 
 **Cost.** None.
 

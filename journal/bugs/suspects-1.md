@@ -13,6 +13,6 @@ The blocks no longer take the driver's word either. They note a register's parit
 **Saves of 0.4.0** are not used. The numerics version has risen, so a lasting cluster drops a stored job's evaluation (`before_evaluation`), and a job's archive has another key. The rise alone would not have done: 0.4.0's `before_evaluation` kept the remainder, as if it were a fit's state.
 A result that 0.4.0 finished after such a recovery stays as it is, and should be computed again.
 
-**Test.** `ReusedItems.*` in `tests/promises`, and `suspects/recovery_changes_a_gradients_bits`.
+**Test.** `ReusedItems.*` in `tests/promises`, and `saves/recovery_changes_a_gradients_bits`.
 
 **Cost.** One more pass over each recalled register, and two lists of names in the ops.

@@ -8,7 +8,7 @@
 
 **Fix.** The self-check writes and reads its test file as soon as an operation is late, and no verdict holds that file back. A write replaces a file whose read was given up, without waiting for it (`Disk::abandon_reads`). The note names the file for as long as the read holds its thread.
 
-**Tests.** `Defective.OneFileThatHangsOnAQuietDiskIsNamedAndTheRestServes`, `BusyDisk.ReplacesAFileWhoseReadNeverEnds`, `DataFolder.AWriteDoesNotWaitForAnAbandonedRead`, and `suspects/one_stuck_read_stops_a_whole_disk`.
+**Tests.** `Defective.OneFileThatHangsOnAQuietDiskIsNamedAndTheRestServes`, `BusyDisk.ReplacesAFileWhoseReadNeverEnds`, `DataFolder.AWriteDoesNotWaitForAnAbandonedRead`, and `disks/one_stuck_read_stops_a_whole_disk`.
 
 **Cost.** A disk that is late gets a write and a read of 16 KiB. Each hung read holds one of four threads, so after four the disk does hang.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Every upload must leave room for the results of all running jobs. It keeps a margin of a sixteenth, against an eighth within a queue. So a sweep that has had to stop still leaves room for other queues' small inputs.
 
-**Tests.** `FillingDisks.InputsOfManyQueuesLeaveItToo` and `InputsOfJobsThatPauseLeaveItToo`, `SharedCluster.InputsOfManyQueuesLeaveARunningJobItsRoom` under `tests/sim/sharing_audit`, and `suspects/many_queues_take_anothers_disk`.
+**Tests.** `FillingDisks.InputsOfManyQueuesLeaveItToo` and `InputsOfJobsThatPauseLeaveItToo`, `SharedCluster.InputsOfManyQueuesLeaveARunningJobItsRoom` under `tests/sim/sharing_audit`, and `nodes/many_queues_take_anothers_disk`.
 
 **Cost.** On nearly full disks, `submit` may wait for another user's job. What that job had written of its result counted twice ([turns-6](turns-6.md)).

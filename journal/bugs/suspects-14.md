@@ -8,6 +8,6 @@
 
 **Fix.** The folder's name is chosen first, and the remover that Slurm's runs had starts before the folder is made. On one machine it is dismissed once the nodes have started.
 
-**Test.** `test_a_kill_before_any_node_has_started_leaves_no_folder`, and `suspects/early_kill_leaves_a_folder`.
+**Test.** `test_a_kill_before_any_node_has_started_leaves_no_folder`, and `nodes/early_kill_leaves_a_folder`.
 
 **Cost.** One more short process, `/bin/sh`, for each temporary cluster.

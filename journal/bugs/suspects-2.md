@@ -8,6 +8,6 @@
 
 **Fix.** The same. The job now computes its evaluation again.
 
-**Test.** `ReusedItems.ALostRemainderIsComputedAgain`, and `suspects/lost_remainder_strands_a_gradient`.
+**Test.** `ReusedItems.ALostRemainderIsComputedAgain`, and `nodes/lost_remainder_strands_a_gradient`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Considered.** Recording the unsound stamps with the job. That misses damage which no leader has met.
 
-**Test.** `Archives.ANewLeaderDoesNotCountOnADamagedResult`, and `suspects/state_is_called_archived_but_is_not`.
+**Test.** `Archives.ANewLeaderDoesNotCountOnADamagedResult`, and `archives/state_is_called_archived_but_is_not`.
 
 **Cost.** Each resumed run, and each new leader, reads the inputs in a job's own archive once. A run that trails another reads that one's entries where it would have written its own.

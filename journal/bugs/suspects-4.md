@@ -8,7 +8,7 @@
 
 **Fix.** `RunRecord::unmarked` says so, and is recorded with the end of the failed epoch. Each leader writes the marks that are owed. Until then, no step of that evaluation is archived or taken up.
 
-**Test.** `ArchivedGradient.ANewLeaderWritesTheMarkThatAFailedCheckOwes`, and `suspects/steps_before_a_failed_check_return`.
+**Test.** `ArchivedGradient.ANewLeaderWritesTheMarkThatAFailedCheckOwes`, and `saves/steps_before_a_failed_check_return`.
 
 **Cost.** A field in records of format 6, empty in older ones. A new leader may write a mark twice, which gives up sound steps until the next is archived.
 

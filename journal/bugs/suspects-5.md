@@ -10,6 +10,6 @@
 
 **Rejected, on paper.** Handing on the list alone: it misses a new job that is removed before the archive is back.
 
-**Test.** `ClusterArchives.OnlyAJobsOwnRemovalFreesItsFolder` and `ALaterLeaderFreesWhatWasRemovedWhileItHung`, and `suspects/removal_frees_another_jobs_archive`.
+**Test.** `ClusterArchives.OnlyAJobsOwnRemovalFreesItsFolder` and `ALaterLeaderFreesWhatWasRemovedWhileItHung`, and `archives/removal_frees_another_jobs_archive`.
 
 **Cost.** One small record for each removal, for some seconds. A job that was removed while the cluster had no archive must be removed again once it is back.

@@ -8,7 +8,7 @@
 
 **Fix.** Before any string or list of variable length is read, `formats/arrays/hdf5_heap` fetches its stored link through a conversion that changes nothing. It walks that heap, and requires the object to have the link's length. Otherwise the file is refused as damaged. Before, a text that the library could not read counted as absent, even a unit.
 
-**Test.** `test_a_damaged_hdf5_heap_is_refused`, and `suspects/changed_byte_crashes_the_hdf5_reader`.
+**Test.** `test_a_damaged_hdf5_heap_is_refused`, and `files/changed_byte_crashes_the_hdf5_reader`.
 
 **Cost.** A heap is walked once for each such attribute.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `os::ThreadPool` owns its threads, and the compute pool stops its own. The node exits with 1, and names the limits. A node that can't start the thread that bounds its exit uses an alarm.
 
-**Tests.** `test_a_node_that_cannot_start_its_threads_says_so`, which fails each of the first 18 threads in turn, and `suspects/node_hangs_without_threads`.
+**Tests.** `test_a_node_that_cannot_start_its_threads_says_so`, which fails each of the first 18 threads in turn, and `nodes/node_hangs_without_threads`.
 
 **Cost.** None.

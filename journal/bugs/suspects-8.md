@@ -8,6 +8,6 @@
 
 **Fix.** A job on a node that drains, or has notice, may move to nodes that it avoids or that stall, if even an idle cluster would have no other place for it (`Rebalancer::way_out`).
 
-**Tests.** `HalfWorking.ADrainMovesAJobEvenToNodesThatItAvoids`, and `suspects/drain_waits_for_a_job_that_avoids_the_rest`.
+**Tests.** `HalfWorking.ADrainMovesAJobEvenToNodesThatItAvoids`, and `sharing/drain_waits_for_a_job_that_avoids_the_rest`.
 
 **Cost.** None. A barred machine still gets no blocks.

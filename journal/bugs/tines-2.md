@@ -8,7 +8,7 @@
 
 **Fix.** `result.json` marks a job as `upgraded`, and such a fit counts as an older one.
 
-**Test.** `test_a_held_velocity_is_converted_as_the_continued_fits_release_did`, and `tines/upgraded_fit_in_velocities_is_not_repeated`.
+**Test.** `test_a_held_velocity_is_converted_as_the_continued_fits_release_did`, and `upgrades/upgraded_fit_in_velocities_is_not_repeated`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** That is undone. It harmed sound work, and cured only part of its bug.
 
-**Test.** `tines/sound_ecg_of_a_scar_is_said_to_begin_late`.
+**Test.** `signals/sound_ecg_of_a_scar_is_said_to_begin_late`.
 
 **Cost.** manuals-7 was open again, until [a second search](../signal-offset.md) cured it.

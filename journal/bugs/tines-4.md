@@ -8,4 +8,4 @@
 
 **Fix.** Setup, which knows the values, decides it once, and stores that in the beat: see `setup/cutters/held_out_leads`.
 
-**Test.** `tines/held_out_takes_every_recorded_lead`.
+**Test.** `signals/held_out_takes_every_recorded_lead`.

@@ -8,6 +8,6 @@
 
 **Fix.** That is undone.
 
-**Test.** `tines/weak_second_site_in_fast_tissue_is_not_named`.
+**Test.** `sites/weak_second_site_in_fast_tissue_is_not_named`.
 
 **Cost.** manuals-8 is open again.

@@ -8,7 +8,7 @@
 
 **Fix.** `JobTable::garbage_among` makes and sorts one list for each job of a review. The check of a new record, the stores' collector and the save tracker no longer search such lists from the start either.
 
-**Test.** `Endings.AReviewOfALongMoviesFramesHoldsUpNoLeader`, and `tracks/long_movie_stops_the_leaders`. The simulator now counts the work of making that list.
+**Test.** `Endings.AReviewOfALongMoviesFramesHoldsUpNoLeader`, and `overload/long_movie_stops_the_leaders`. The simulator now counts the work of making that list.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A busy node whose threads mostly wait for a core makes speed trials, as idle nodes do. If three in a row have under a third of the other nodes' speed, it is slow. A job most of whose nodes starve so may move for it. Where all nodes share busy cores, all trials are slow, and none is blamed.
 
-**Tests.** `Starvation.*`, and `tracks/starved_node_keeps_its_job`.
+**Tests.** `Starvation.*`, and `network/starved_node_keeps_its_job`.
 
 **Cost.** A starved node computes for 20 ms more every 4 s. One more field in its report.
 

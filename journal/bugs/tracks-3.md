@@ -8,6 +8,6 @@
 
 **Fix.** That of [links-2](links-2.md).
 
-**Tests.** `SlowLink.OfAFewMillisecondsIsFoundIfRoundsAreShorter`, and `tracks/far_machine_holds_every_step`.
+**Tests.** `SlowLink.OfAFewMillisecondsIsFoundIfRoundsAreShorter`, and `network/far_machine_holds_every_step`.
 
 **Cost.** As for links-2.

@@ -8,6 +8,6 @@
 
 **Fix.** Once two cuts with no common end have held jobs up, both ends of one have all their links tested. What each can't reach is one side of a split, and placement keeps to one side while that cut lasts.
 
-**Tests.** `CutBetweenRacks.OfALargeClusterIsNotCrossedAgainAndAgain`, and `tracks/cut_between_racks_of_66_nodes`, which now takes one new epoch and 22 s.
+**Tests.** `CutBetweenRacks.OfALargeClusterIsNotCrossedAgainAndAgain`, and `network/cut_between_racks_of_66_nodes`, which now takes one new epoch and 22 s.
 
 **Cost.** Two nodes open a link to every other. From 128 nodes on, the survey takes three silence limits, for cold paths. A job that could use both sides gets the one with more free memory.

@@ -8,6 +8,6 @@
 
 **Fix.** A `Cluster` keeps its nodes once it has given out an id: by `submit`, through a copy, or in an error's note. `run` then raises when too few are left, as in 0.4.0. That undoes a part of plugs-3's fix.
 
-**Test.** `test_an_id_names_the_same_job_after_a_loss`, and `turns/new_nodes_give_ids_to_other_jobs`.
+**Test.** `test_an_id_names_the_same_job_after_a_loss`, and `archives/new_nodes_give_ids_to_other_jobs`.
 
 **Cost.** Such a program must be started again, and then goes on from its archive.

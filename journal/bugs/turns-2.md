@@ -8,7 +8,7 @@
 
 **Fix.** The survivor runs alone only if new nodes are lost within ten minutes. If it can't hold the job, all machines are tried again. Always taking all was not chosen: one machine that hangs each time would stop a job that fits on the other.
 
-**Test.** `test_new_nodes_start_after_an_outage_and_then_only_the_survivor`, and `turns/second_outage_ends_a_slurm_job`. No test waits the ten minutes.
+**Test.** `test_new_nodes_start_after_an_outage_and_then_only_the_survivor`, and `slurm/second_outage_ends_a_slurm_job`. No test waits the ten minutes.
 
 **Cost.** A job that needs a machine which keeps failing tries until its time limit. After two losses within ten minutes, a job that fits stays on the survivor.
 

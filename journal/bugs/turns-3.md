@@ -8,6 +8,6 @@
 
 **Fix.** The job that is next to get memory is planned in every pass.
 
-**Tests.** `Passing.EndsForAJobBehindOthersThatLackNodes`, and `turns/own_stream_passes_a_job_behind_one_that_lacks_nodes`.
+**Tests.** `Passing.EndsForAJobBehindOthersThatLackNodes`, and `sharing/own_stream_passes_a_job_behind_one_that_lacks_nodes`.
 
 **Cost.** One more job is planned in each pass.

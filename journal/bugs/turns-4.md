@@ -8,6 +8,6 @@
 
 **Fix.** A job that lacks nodes or disks leaves its turn to its user's next job, within the pass. Leaving such jobs out of the count was rejected on paper: once the nodes were back, a whole sweep would have stood before other users' jobs.
 
-**Tests.** `Passing.EndsForAJobBehindOthersThatLackNodes`, and `turns/stream_passes_a_user_whose_first_job_lacks_nodes`. `Passing.IsNoRightOfAUserWhoseFirstJobsLackNodes` guards against the opposite mistake. No test has a first job that lacks disks.
+**Tests.** `Passing.EndsForAJobBehindOthersThatLackNodes`, and `sharing/stream_passes_a_user_whose_first_job_lacks_nodes`. `Passing.IsNoRightOfAUserWhoseFirstJobsLackNodes` guards against the opposite mistake. No test has a first job that lacks disks.
 
 **Cost.** None in speed. The place that `status` forecasts for the second job still counts the first.

@@ -8,6 +8,6 @@
 
 **Fix.** It asks `scontrol`, which has no such filters, and requeues unless that shows the job as ending.
 
-**Test.** `test_the_manuals_script_requeues_only_itself_and_unless_cancelled`, and `turns/a_squeue_filter_stops_the_requeue`.
+**Test.** `test_the_manuals_script_requeues_only_itself_and_unless_cancelled`, and `slurm/a_squeue_filter_stops_the_requeue`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** They leave room for the result of the rest of the job: the beats, or a fit's kept iterations, that are not saved yet. About the last 15 s of work count as unsaved, since the nodes' offers may not show them.
 
-**Tests.** `FillingDisks.InputsLeaveNoRoomForWhatAJobHasWritten`, and `turns/tiny_upload_waits_for_anothers_long_job`. No test has a fit.
+**Tests.** `FillingDisks.InputsLeaveNoRoomForWhatAJobHasWritten`, and `sharing/tiny_upload_waits_for_anothers_long_job`. No test has a fit.
 
 **Cost.** Each upload has the leader size the running jobs' results again.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It leaves only if the jobs in its way can yield, and it gains by that.
 
-**Test.** `Sharing.ButGoesOnThereIfItWouldGetNone`, and `ushers/drain_stops_a_job_that_gets_no_memory`.
+**Test.** `Sharing.ButGoesOnThereIfItWouldGetNone`, and `keepers/drain_stops_a_job_that_gets_no_memory`.
 
 **Cost.** Otherwise the drain waits, as in 0.4.0.

@@ -8,8 +8,8 @@
 
 **Fix.** The sparse files are undone.
 
-**Tests.** `ushers/sparse_log_leaves_a_keeper_no_reserve`. `test_a_keeper_that_starts_with_little_room_still_holds_its_reserve` replaces the test of the sparse files.
+**Tests.** `keepers/sparse_log_leaves_a_keeper_no_reserve`. `test_a_keeper_that_starts_with_little_room_still_holds_its_reserve` replaces the test of the sparse files.
 
 **Cost.** All of seats-2 is open again. It needs two zones and has a true warning, so it is the lesser bug.
 
-**Left.** The reserve is free between one member's end and the next one's start, and a program that writes then takes it. So `twice` still failed in one run of two. `ushers/steady_writer_takes_a_keepers_reserve` writes all the time, and is expected to fail. It also fails on fa9c4966, from before the sparse files. No fix was tried.
+**Left.** The reserve is free between one member's end and the next one's start, and a program that writes then takes it. So `twice` still failed in one run of two. `keepers/steady_writer_takes_a_keepers_reserve` writes all the time, and is expected to fail. It also fails on fa9c4966, from before the sparse files. No fix was tried.

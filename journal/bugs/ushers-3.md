@@ -8,7 +8,7 @@
 
 **Fix.** A node that has met its namesake notes that in the file `namesake` of its folder. It waits until a leader's view shows no running node of that name, also after a restart. Addresses are compared by their numbers.
 
-**Tests.** `test_a_namesake_waits_on_while_its_cluster_is_stopped`, and `ushers/waiting_namesakes_start_a_second_cluster`, also with `address`.
+**Tests.** `test_a_namesake_waits_on_while_its_cluster_is_stopped`, and `keepers/waiting_namesakes_start_a_second_cluster`, also with `address`.
 
 **Cost.** If the namesake is gone for good and the cluster can't serve without it, the operator must remove that file, as the node's message says. A waiting node asks for the view once a second.
 

@@ -14,4 +14,4 @@ Without that restart they do so already, which is the cost that [stewards-2](ste
 
 **Fix.** [A seat names its machine](../seats-and-machines.md), so the cure no longer widens the loss.
 
-**Test.** `ushers/stand_in_that_restarts_stops_the_cluster`.
+**Test.** `keepers/stand_in_that_restarts_stops_the_cluster`.

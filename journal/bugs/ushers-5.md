@@ -8,6 +8,6 @@
 
 **Fix.** It is undone.
 
-**Test.** `ushers/hopeless_job_outlives_its_leader`. `ushers/waiting_job_is_refused_when_nodes_join` shows that the guess was wrong.
+**Test.** `sharing/hopeless_job_outlives_its_leader`. `keepers/waiting_job_is_refused_when_nodes_join` shows that the guess was wrong.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Rejected, on paper.** Deleting the old end: it may be a result that undoing the restore needs. A mark that withdraws it: an undo would have to remove the mark, and a removal can land late.
 
-**Test.** `ClusterArchives.AFitThatABackupRevivesComesBackUnfinished`, and `vault/revived_fit_is_never_archived`.
+**Test.** `ClusterArchives.AFitThatABackupRevivesComesBackUnfinished`, and `archives/revived_fit_is_never_archived`.
 
 **Cost.** A revived job's inputs are written once more. Each look at a folder takes one more write to the records.

@@ -8,7 +8,7 @@
 
 **Fix.** It is unused if it keeps no job, and setbacks have skipped all its ids (`ForgottenRecord::is_all_skipped`). If the records are not served, the command judges by the node's copy.
 
-**Test.** `test_a_new_cluster_that_lost_its_keepers_can_still_restore`, and `vault/accept_loss_bars_the_archives_restore`.
+**Test.** `test_a_new_cluster_that_lost_its_keepers_can_still_restore`, and `archives/accept_loss_bars_the_archives_restore`.
 
 **Cost.** None.
 

@@ -10,6 +10,6 @@
 
 **Rejected, on paper.** The test for a setback alone: disks that are rolled back leave no trace of one.
 
-**Test.** `ClusterArchives.ARestoreGivesThePresentEndAndNoOtherEndFreesAResult`, and `vault/stale_end_counts_as_archived`.
+**Test.** `ClusterArchives.ARestoreGivesThePresentEndAndNoOtherEndFreesAResult`, and `archives/stale_end_counts_as_archived`.
 
 **Cost.** After a setback, and once after the upgrade from 0.4.0, all jobs are compared, at up to 16 a second. A job with several results takes room for each. Heads have a new field.

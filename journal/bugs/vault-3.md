@@ -10,6 +10,6 @@
 
 **Rejected, on paper.** Archiving the list of nodes: new machines seldom have the old names.
 
-**Test.** `Setbacks.AJobWaitsForMachinesThatTheRestoredRecordsDoNotKnow`, and `vault/restore_refuses_jobs_of_added_machines`.
+**Test.** `Setbacks.AJobWaitsForMachinesThatTheRestoredRecordsDoNotKnow`, and `archives/restore_refuses_jobs_of_added_machines`.
 
 **Cost.** A restored job that will never fit holds back the later results of its queue until it is cancelled. That is so even if an upgrade has made it too large.

@@ -8,7 +8,7 @@
 
 **Fix.** Each job of the replaced records that the restored ones lack is forgotten, whatever its id, and even if they have its removal (`Forgotten::add`). A setback that no leader has seen now hands its list on to the next, which two restores in quick succession used to drop.
 
-**Test.** `Setbacks.AJobThatOnlyTheRestoredRecordsHaveRemovedIsForgotten` and `OneThatNoLeaderHasSeenHandsOnItsForgottenJobs`, and `vault/restore_deletes_a_saved_result`.
+**Test.** `Setbacks.AJobThatOnlyTheRestoredRecordsHaveRemovedIsForgotten` and `OneThatNoLeaderHasSeenHandsOnItsForgottenJobs`, and `archives/restore_deletes_a_saved_result`.
 
 **Cost.** Such a job must be removed a second time.
 

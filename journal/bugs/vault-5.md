@@ -8,6 +8,6 @@
 
 **Fix.** A node that does not see [the landmark](vault-6.md) fails its errand, which [goes to another](outside-4.md). No job's folder is read before two machines have seen one head. And only the node that lists can call an object missing or damaged: another's word sends the errand to that one.
 
-**Test.** `ClusterArchives.JobsComeBackWhicheverNodeLacksTheMount`, and `vault/one_blind_node_restarts_a_fit`.
+**Test.** `ClusterArchives.JobsComeBackWhicheverNodeLacksTheMount`, and `archives/one_blind_node_restarts_a_fit`.
 
 **Cost.** A share that has real damage is read twice, the second time by one node for all.

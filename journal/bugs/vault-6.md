@@ -14,7 +14,7 @@ A job's own archive needs a witness before it is first said to have anything.
 **Wrong first tries.** Any later head passed for the landmark. But a leader without the mount has left one on its own disk, and the simulator restarted a restored fit that way.
 The witness had to be on another machine than the leader. The leader inside `adhex run` is no member and has no known machine, so no run with two nodes archived anything. The simulator has no such leader; the tests on real processes showed it.
 
-**Test.** `ClusterArchives.ALeaderWithoutTheMountClaimsNothingAndStopsNothing`, and `vault/blind_leader_says_up_to_date`. Two more passed before too, and keep stand-ins from bringing the bug back: `FoldersThatNoTwoMachinesShareAreNoArchive` and `AFolderThatOnlyOneMachineSeesIsNotSaidToHaveTheJob`.
+**Test.** `ClusterArchives.ALeaderWithoutTheMountClaimsNothingAndStopsNothing`, and `archives/blind_leader_says_up_to_date`. Two more passed before too, and keep stand-ins from bringing the bug back: `FoldersThatNoTwoMachinesShareAreNoArchive` and `AFolderThatOnlyOneMachineSeesIsNotSaidToHaveTheJob`.
 
 **Cost.** Two listings of a folder of about four names for each errand in a lasting cluster's folder; none in a bucket. A cluster of several machines neither writes nor reads a folder that only one of them sees.
 

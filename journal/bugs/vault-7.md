@@ -8,6 +8,6 @@
 
 **Fix.** It always holds them. A job that is done runs again, if that gives the same bits. A stopped fit would not, nor a job of other numerics, so those come back as they ended, without their arrays, for `adhex rerun`. So does one whose plug-in the leader lacked. An entry of 0.4.0 without records is not shown as archived.
 
-**Test.** `ClusterArchives.TheInputsOfAJobThatHadEndedBringItBack`, and `vault/archived_inputs_bring_nothing_back`.
+**Test.** `ClusterArchives.TheInputsOfAJobThatHadEndedBringItBack`, and `archives/archived_inputs_bring_nothing_back`.
 
 **Cost.** Those entries hold the job's description twice.

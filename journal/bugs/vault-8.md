@@ -8,6 +8,6 @@
 
 **Fix.** That of vault-4. The jobs that an archive is known to lack are also put on that list, in case the replaced records are lost and some nodes are not.
 
-**Test.** Those of vault-4, and `vault/unarchived_job_loses_its_inputs`.
+**Test.** Those of vault-4, and `archives/unarchived_job_loses_its_inputs`.
 
 **Cost.** After the loss of every machine, the jobs that the archive lacks are listed as forgotten too, and no input is freed until they are removed.

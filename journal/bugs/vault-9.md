@@ -8,6 +8,6 @@
 
 **Fix.** As in [vault-1](vault-1.md), the job is behind until that entry has been written with the present record. It is also behind while its last save is beyond the archive's. What it saves after the `stop` is still not archived, since a backup may revive the fit without one.
 
-**Test.** `ClusterArchives.AStoppedFitIsBehindUntilItWouldComeBackStopped`, and `vault/stopped_fit_runs_on`.
+**Test.** `ClusterArchives.AStoppedFitIsBehindUntilItWouldComeBackStopped`, and `archives/stopped_fit_runs_on`.
 
 **Cost.** `stop` writes the fit's inputs once more.

@@ -8,6 +8,6 @@
 
 **Fix.** That is undone. Both bugs are wrong answers, but this one needs only noise.
 
-**Test.** `test_noisy_durations_leave_the_fields_flat`, and `wagers/noise_of_durations_becomes_tissue`.
+**Test.** `test_noisy_durations_leave_the_fields_flat`, and `durations/noise_of_durations_becomes_tissue`.
 
 **Cost.** desks-1 is open again.

@@ -8,7 +8,7 @@
 
 **Fix.** That refusal ends only the trial (`Program::try_sites`). The fit gives its fields, and its verdict says that the check could not be made, as after a stop.
 
-**Test.** `wagers/doubled_stimulus_refuses_a_finished_fit`, which is in the quick set.
+**Test.** `sites/doubled_stimulus_refuses_a_finished_fit`, which is in the quick set.
 
 **Cost.** Such a fit has no trust and does not say "Converged", even if it is right.
 

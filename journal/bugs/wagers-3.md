@@ -8,6 +8,6 @@
 
 **Fix.** That condition is undone, since a wrong answer is worse than a false alarm.
 
-**Test.** `wagers/one_false_wall_passes`, which is in the quick set.
+**Test.** `fits/one_false_wall_passes`, which is in the quick set.
 
 **Cost.** merits-2 is open again.

@@ -9,7 +9,7 @@
 **Fix.** Only the fitted tissue tells when it repolarises, so the rest is checked as the fit ends (`Program::check_level_of_durations`). If no waveform has a fitted value as any cell repolarises, the verdict fails and such fields have no trust.
 Refusing all waveforms would have been simpler, but full traces did find the level.
 
-**Test.** `test_a_waveform_fixes_the_level_only_if_it_lasts_until_repolarisation`, and `wagers/blanked_signals_let_a_loose_clock_pass`.
+**Test.** `test_a_waveform_fixes_the_level_only_if_it_lasts_until_repolarisation`, and `signals/blanked_signals_let_a_loose_clock_pass`.
 
 **Cost.** A trace that ends in the plateau shows a little of `tau_close`, and counts for nothing.
 

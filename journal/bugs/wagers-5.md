@@ -8,7 +8,7 @@
 
 **Fix.** Both count (`Program::count_electrodes`). The patch's trust is 0.76 again.
 
-**Test.** `wagers/blanked_t_wave_lends_trust`, which is in the quick set.
+**Test.** `durations/blanked_t_wave_lends_trust`, which is in the quick set.
 
 **Cost.** Such an electrode also lends less to the conductivity, as before patches-4.
 

@@ -8,6 +8,6 @@
 
 **Fix.** If a site fails when halved, and the trial is not decided, the site is named and nothing has trust.
 
-**Test.** `wagers/stopped_fit_trusts_a_weak_sites_scar`, which is in the quick set.
+**Test.** `sites/stopped_fit_trusts_a_weak_sites_scar`, which is in the quick set.
 
 **Cost.** A stopped fit whose barely sufficient stimulus is true also loses its trust, if the tissue at a site is bent.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a fit stores the marked cells as one more input (`held_out_pixels_name`), which the result hands on.
 
-**Test.** `test_the_cells_of_held_out_pixels_are_marked`, and `wagers/pixels_of_durations_lose_held_out`.
+**Test.** `test_the_cells_of_held_out_pixels_are_marked`, and `durations/pixels_of_durations_lose_held_out`.
 
 **Cost.** Eight bytes a cell for each such beat, if the fit holds points out.

@@ -8,6 +8,6 @@
 
 **Fix.** An error counts only if no node has moved pieces since.
 
-**Test.** `Archives.OneThatIsSlowAfterAnErrorIsNotGivenUpAtANotice`, and `wardens/working_bucket_is_given_up_at_a_notice`.
+**Test.** `Archives.OneThatIsSlowAfterAnErrorIsNotGivenUpAtANotice`, and `archives/working_bucket_is_given_up_at_a_notice`.
 
 **Cost.** A slow archive may outlast a short notice, as it may without an earlier error.

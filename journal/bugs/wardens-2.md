@@ -8,6 +8,6 @@
 
 **Fix.** It lets any job's result go under the same rule.
 
-**Test.** `Archives.OneThatHangsDoesNotHoldAResultBeyondANotice`, and `wardens/finished_fit_outlasts_the_notice`.
+**Test.** `Archives.OneThatHangsDoesNotHoldAResultBeyondANotice`, and `archives/finished_fit_outlasts_the_notice`.
 
 **Cost.** None.

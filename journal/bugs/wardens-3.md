@@ -8,6 +8,6 @@
 
 **Fix.** It tries another after 5 s for each that hangs. Once one succeeds, the earlier ones no longer count against those of up to twice its size. So listings that work do not let large packs pile up in memory.
 
-**Test.** `RealArchive.IsUsedAgainThoughOperationsStayHung`, and `wardens/remounted_archive_is_never_used`.
+**Test.** `RealArchive.IsUsedAgainThoughOperationsStayHung`, and `archives/remounted_archive_is_never_used`.
 
 **Cost.** A mount that hangs for a day holds about 190 threads of a node, and not four. The next try may then be 15 minutes away.

@@ -8,4 +8,4 @@
 
 **Fix.** That of [seams-3](seams-3.md), with its costs. The next head tells the two apart, and both are kept up to date. Errands may have gone to either until then, so all jobs in both are compared.
 
-**Test.** `ClusterArchives.AStaleCopyDoesNotOutvoteTheArchive`, and `wardens/two_nodes_veto_a_moved_archive`.
+**Test.** `ClusterArchives.AStaleCopyDoesNotOutvoteTheArchive`, and `archives/two_nodes_veto_a_moved_archive`.

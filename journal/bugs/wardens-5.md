@@ -8,6 +8,6 @@
 
 **Fix.** Such a fit is held until its iteration is back, and is refused then (`JobTable::adopt`).
 
-**Test.** `ClusterArchives.AFitThatCannotBeUpgradedIsRefusedWithItsIteration`, and `wardens/restored_plug_in_fit_loses_its_iterations`.
+**Test.** `ClusterArchives.AFitThatCannotBeUpgradedIsRefusedWithItsIteration`, and `archives/restored_plug_in_fit_loses_its_iterations`.
 
 **Cost.** While the archive fails, the fit waits for its refusal.

@@ -10,7 +10,7 @@
 
 **Wrong first try.** That alone left the case failing. The archive still had the copy's last head, so the sound node passed for its witness. A node that sees a later recorded head now dissents.
 
-**Test.** `ClusterArchives.AnOldCopyIsUsedOnlyOnceNoMachineCanSeeALaterOne` and `AStaleCopyIsNotUsedByRecordsThatNameNoHead`, and `wardens/refused_stale_copy_wins_at_a_pause`.
+**Test.** `ClusterArchives.AnOldCopyIsUsedOnlyOnceNoMachineCanSeeALaterOne` and `AStaleCopyIsNotUsedByRecordsThatNameNoHead`, and `archives/refused_stale_copy_wins_at_a_pause`.
 
 **Cost.** An archive that was itself rolled back is not written until each machine has answered or is forgotten. At an upgrade, one node's wrong folder with jobs and a later head stops the archive until it is mended. `status` names the node.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It is checked after each walk along it.
 
-**Test.** `Parities.FindAFlipInTheGradientsRoute`, and `wardens/flipped_route_changes_a_gradient`.
+**Test.** `Parities.FindAFlipInTheGradientsRoute`, and `flipped_bits/flipped_route_changes_a_gradient`.
 
 **Cost.** The route is read once more in each walk. That was not timed.

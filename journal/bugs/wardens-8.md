@@ -8,6 +8,6 @@
 
 **Fix.** It has them, the counts and the depth, so they are checked with the tables of [retries-1](retries-1.md).
 
-**Test.** `RegisterFlips.AreCaughtInTheBoxOfABlocksCells`, and `wardens/flipped_box_spoils_a_result`.
+**Test.** `RegisterFlips.AreCaughtInTheBoxOfABlocksCells`, and `flipped_bits/flipped_box_spoils_a_result`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** A witness is needed whenever two zones are up, as for pieces. The exception had hidden a second flaw: a node with any defect got no seat while a sound one was free in any zone. Without the exception, a zone that was only short of memory or disk would have held up all jobs, and `remove` too. So such nodes now get a seat if no sound one could be a witness (`last_witnesses`).
 The keepers also went by each node's zone, and the pieces by its machine's. Both now go by the machine's. `status` says when jobs wait for a witness.
 
-**Test.** `Witness.*` on the keepers' model, which had no witnesses or defects before, and `witness/record_stays_in_one_zone`.
+**Test.** `Witness.*` on the keepers' model, which had no witnesses or defects before, and `disks/record_stays_in_one_zone`.
 
 **Cost.** Availability: while no node of the second zone can run etcd, jobs wait until it is mended or drained. `status` and `drain` are still answered.
 

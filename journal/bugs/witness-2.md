@@ -8,7 +8,7 @@
 
 **Fix.** `status` warns unless the keepers that work outside each zone are a majority of the seats. One that is down, silent or lagging does not count.
 
-**Test.** `ZoneWarnings.CountOnlyKeepersThatCouldVote`, `witness/no_warning_though_a_zone_is_vital` and `racks/dead_keeper_of_five_is_no_warning`.
+**Test.** `ZoneWarnings.CountOnlyKeepersThatCouldVote`, `disks/no_warning_though_a_zone_is_vital` and `keepers/dead_keeper_of_five_is_no_warning`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** With three zones or more, `status` asks for each zone whether the others could save: in two zones, or on two machines if only one would be up.
 
-**Test.** `ZoneWarnings.AskWhetherTheOthersCouldSave`, and `witness/no_warning_beside_a_full_zone`.
+**Test.** `ZoneWarnings.AskWhetherTheOthersCouldSave`, and `disks/no_warning_beside_a_full_zone`.
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-"""`run --slurm`, with stand-ins for Slurm's commands. The cases in bugs/cases use real ones."""
+"""`run --slurm`, with stand-ins for Slurm's commands. The cases in bugs/features use real ones."""
 
 import fcntl
 import os

@@ -33,11 +33,8 @@ def table(name: str) -> dict[str, list[str]]:
 
 
 def all_cases() -> list[str]:
-    """As AREA/NAME: the scripts that no other imports."""
-    scripts = {f"{path.parent.name}/{path.stem}": path for path in HERE.glob("cases/*/*.py")}
-    text = "".join(path.read_text() for path in scripts.values())
-    imports = re.findall(r"(?m)^from cases\.(\w+)(?:\.| import )(\w+)", text)
-    return sorted(scripts.keys() - {"/".join(module) for module in imports})
+    """As FEATURE/NAME."""
+    return sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("features/*/*.py"))
 
 
 def environment(control: bool) -> dict[str, str]:
@@ -50,7 +47,7 @@ def environment(control: bool) -> dict[str, str]:
 
 def run_case(case: str, control: bool = False) -> None:
     process = subprocess.Popen(
-        [sys.executable, HERE / f"cases/{case}.py", *["control"] * control],
+        [sys.executable, HERE / f"features/{case}.py", *["control"] * control],
         cwd=ROOT,
         env=environment(control),
         stdin=subprocess.DEVNULL,

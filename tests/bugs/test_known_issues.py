@@ -9,7 +9,7 @@ from runner import all_cases, table
 def test_the_known_issues_are_the_open_bugs() -> None:
     entries = (ROOT / "docs/known-issues.md").read_text().split("\n### ")[1:]
     listed = {
-        bug[1]: re.findall(r"tests/bugs/cases/([\w/]+)\.py", entry)
+        bug[1]: re.findall(r"tests/bugs/features/([\w/]+)\.py", entry)
         for entry in entries
         if (bug := re.match(r".* \(([a-z]+-\d+)\)\n", entry))
     }

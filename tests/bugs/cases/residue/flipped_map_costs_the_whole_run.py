@@ -1,7 +1,0 @@
-"""As flipped_table_costs_the_whole_run, but the bit is in a block's finished activation times."""
-
-import runpy
-import sys
-
-sys.argv.append("map")
-runpy.run_module("cases.residue.flipped_table_costs_the_whole_run")

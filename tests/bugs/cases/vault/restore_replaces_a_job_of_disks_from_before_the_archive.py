@@ -1,7 +1,0 @@
-"""As restore_replaces_a_newer_job, with a snapshot from before the cluster had an archive."""
-
-import runpy
-import sys
-
-sys.argv.append("early")
-runpy.run_module("cases.vault.restore_replaces_a_newer_job")
