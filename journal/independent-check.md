@@ -325,4 +325,6 @@ Models who wrote none of it ran the load with faults on three new seeds, on 2aef
 - The checker has four mistakes of its own. It does not know three new causes of a move. It misreads the last row of two kinds of stopped fit. And it forgets some restarts when it times the removal of unused inputs.
 - A load of large jobs that took turns on seven small nodes, under 23 faults, found two bugs of the scheduler, which [are mended](units.md). All 26 jobs had their digests and their order.
 
-An earlier run had shown a lost result as done. We deleted all copies of one piece of each of 24 results, on a busy machine, and each showed as refused at once. So that remains unexplained.
+An earlier run had shown a lost result as done. We deleted all copies of one piece of each of 24 results, on a busy machine, and each showed as refused at once.
+The simulator then showed it as soon as one more node fell silent. The leader looks again at each `status`, and a look that could not ask every node withdrew the verdict. Now only a copy that is found does (`FourMachines.ALostResultShowsAsRefusedUntilACopyReturns`).
+That run's logs are gone, so we can't show that a starved node was the cause there. A new leader still starts with no verdicts, and has none while a node is silent. `result` then waits for that node too.

@@ -80,11 +80,11 @@ void LostResults::look(JobId id, const Callback& done, bool has_recalled) {
       return recall_(
           id, lifetime_.bind([=, this](bool is_all) { is_all ? look(id, done, true) : done(); }));
     }
-    if (status != store::Fetched::Status::lost) {
-      gone_.erase(id);
-    } else if (job_table_.kept().contains(id) && gone_.insert(id).second) {
+    // A search that a silent node leaves open changes neither verdict.
+    if (status == store::Fetched::Status::found) gone_.erase(id);
+    if (status == store::Fetched::Status::lost && job_table_.kept().contains(id) &&
+        gone_.insert(id).second)
       spdlog::error("no machine has a part of the result of job {}", id);
-    }
     done();
   });
   results_.load(id, lifetime_.bind([=, this](const ResultReader::Loaded& loaded) {

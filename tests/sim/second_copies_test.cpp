@@ -309,6 +309,41 @@ class FourMachines : public SecondCopies {
   FourMachines() : SecondCopies(4) {}
 };
 
+TEST_F(FourMachines, ALostResultShowsAsRefusedUntilACopyReturns) {
+  start_job();
+  finish_job();
+  world.run_for(10s);
+  const Outcome& outcome = errand->outcome();
+  const Manifest& manifest = outcome.manifest;
+  const PieceId piece = manifest.piece(*manifest.find(outcome.outputs.front().item), 0);
+  const auto is_its_file = [&](const auto& file) {
+    return store::FileName::parse(file.first).value().id == piece;
+  };
+  std::vector<std::pair<SimNode*, std::pair<std::string, Bytes>>> copies;
+  for (SimNode& node : cluster.nodes()) {
+    auto& files = node.host.disk().files;
+    const auto file = std::ranges::find_if(files, is_its_file);
+    if (file == files.end()) continue;
+    audit.excuse(file->first, node.machine);
+    copies.emplace_back(&node, *file);
+    files.erase(file);
+  }
+  const auto state = [this] { return ask(jobs::Status{.id = 1, .look = true}).summary.state; };
+  const auto fetch = [&] {
+    world.call_and_wait(cluster.leader()->name(), Service::pieces, {"ann", true},
+                        encode(PieceRequest(GetPiece{piece})));
+    return state() == JobState::refused;
+  };
+  ASSERT_TRUE(run_until(fetch, 30s));
+
+  SimNode& silent = cluster.nodes().back();  // It is no keeper.
+  cluster.kill(silent);
+  EXPECT_FALSE(run_until([&] { return state() != JobState::refused; }, 15s));
+  cluster.start(silent);
+  for (const auto& [node, file] : copies) node->host.disk().files.insert(file);
+  EXPECT_TRUE(run_until([&] { return state() == JobState::done; }, 15s));
+}
+
 TEST_F(FourMachines, AFileThatHangsIsNamedAndHoldsNoOtherNodesDrain) {
   start_job();
   finish_job();

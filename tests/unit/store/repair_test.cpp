@@ -196,6 +196,20 @@ TEST(Garbage, GoesEverywhereThoughRepairCopiesItBack) {
   EXPECT_EQ(cluster.holders(input), Names());
 }
 
+TEST(Garbage, OffersThatFailDoNotAgeAnInput) {
+  StoreCluster cluster("abc");
+  const PieceId id{.content = content_hash(bytes)};
+  cluster.stores["n0"]->put(id, bytes, Worth::precious, [](const auto& /*error*/) {});
+  cluster.world.run_for(10s);
+  for (const Member& member : cluster.view.members) cluster.disk(member.name).readable = false;
+  cluster.get("n1", id);
+  for (const Duration end = input_grace - 10s; cluster.world.now() < end;) {
+    for (const auto& [name, store] : cluster.stores) store->collect(store->review());
+    cluster.world.run_for(1s);
+  }
+  EXPECT_EQ(cluster.holders(id).size(), 3U);
+}
+
 TEST(Garbage, ALateWordSparesAnInputThatAJobHasFoundSince) {
   StoreCluster cluster("ab");
   NodeStore& store = *cluster.stores["n0"];
