@@ -6,12 +6,16 @@
 
 #include "base/planted.hpp"
 #include "halo/unsound.hpp"
+#include "model/monodomain.hpp"
 #include "model/numbers/built_tables.hpp"
 #include "model/vectors.hpp"
 #include "unit/model/cap_vectors.hpp"
 #include "unit/model/stepped_blocks.hpp"
 
 namespace adhex::model {
+
+CompiledCell compiled_TenTusscher();
+
 namespace {
 
 using ::testing::HasSubstr;
@@ -234,14 +238,17 @@ TEST(FlippedBits, InAListAreStillFoundAfterTheMaskHasReplacedIt) {
   EXPECT_THAT(failure_of([&] { blocks.forward(); }), HasSubstr("lists"));
 }
 
+/// Where the engine is a shared library, this program's own list is another one.
+const BuiltTables& engines_tables() { return *compiled_TenTusscher().tables; }
+
 TEST(FlippedBits, InATableOfRatesAreFoundAndRepaired) {
   for (const bool repaired_by_another : {false, true}) {
     SteppedBlocks blocks(masked_case("ten-tusscher", false));
     blocks.after_round = [&](bool /*reverse*/, int round, const Arrays& /*arrays*/) {
       if (round != 0) return;
-      const BuiltTable& table = *built_tables;
+      const BuiltTable& table = *engines_tables();
       static_cast<std::byte*>(const_cast<void*>(table.bytes))[table.size / 2] ^= std::byte{1};
-      if (repaired_by_another) repair(built_tables);
+      if (repaired_by_another) repair(engines_tables());
     };
     EXPECT_THAT(failure_of([&] { blocks.forward(); }), HasSubstr("tables of rates"));
     EXPECT_NO_THROW(SteppedBlocks(masked_case("ten-tusscher", false)).forward());
@@ -250,9 +257,9 @@ TEST(FlippedBits, InATableOfRatesAreFoundAndRepaired) {
 
 TEST(FlippedBits, InATablesParityFailOnlyTheWorkThatIsUnderWay) {
   SteppedBlocks(masked_case("ten-tusscher", false)).forward();
-  built_tables.load()->parity ^= 1;
-  const std::uint64_t repairs = repair(built_tables);
-  EXPECT_EQ(repair(built_tables), repairs);
+  engines_tables().load()->parity ^= 1;
+  const std::uint64_t repairs = repair(engines_tables());
+  EXPECT_EQ(repair(engines_tables()), repairs);
 }
 
 /// One block of the acoustic model, with a source and a receiver.
