@@ -101,3 +101,6 @@ Each is one run of the whole command on three shared cores, with 1.3 s of import
 
 These had the third row's sites; today's take about 9 ms longer. The last three were made from the mask. No patient's own segmentation was tried.
 A wall that was 12 mm thicker, a heart 1.45 times as wide, shifted slices with no apex, and specks of wrong labels also gave jobs that ran unedited, in 81 to 111 ms.
+
+A script that writes an array's axes as z, y, x makes a mirror image that is also turned. We first asked about every heart that does not lie as hearts do in RAS or LPS. That refused the public mean ventricles, which lie in their atlas's own frame, so it was not kept.
+The two reversed frames are now among the mirrors that are compared. Any other left-handed frame contradicts its file's format, and nothing in the file shows it, so the manual states that as a limit of the input.

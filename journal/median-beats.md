@@ -64,6 +64,8 @@ The limits below were chosen on 52 real records of twelve leads: the two above, 
 
 On the tests' wide beat, five filters and spikes of 0.5 to 15 mV, from one or two leads, leave under 5%. Real sinus complexes are far steeper than paced ones, and so are harder. In 13 of them, 150 Hz left at most 7%. With 40 Hz, a spike 30 ms before the complex left at most 11%, and one 12 ms before it up to 20%, with the onset up to 24 ms early.
 A tail of 1 to 5% of a spike of 15 mV still gave 40 to 77%. It lies along the spike's direction, but shows alone for too short a time to be continued under the complex.
+So it is refused. On 24 planted strips with a spike 40 ms early, the step along the spike was 0.03 to 0.16 of the complex wherever the beat was over 5% off, and at most 0.009 with no tail. The step across it was at most 0.005.
+With the spike 10 ms early, the complex's own start gives up to 0.08, so most such tails still pass. They put the beat at most 19% off.
 
 **Onsets.** A fast beat has no sure level of rest, and a level top looks like a baseline after a T wave. The real records swing by at most 0.26 of their complex in the 160 ms before it. So a swing of over 0.2 must be slow, low, and from a level that the complex comes back to, or else the onset is asked for.
 Three level-topped shapes are refused at cycles of 320 to 480 ms, and are right from 510. Narrow beats, also with a raised ST segment or a tall T wave, are within 8 ms down to 320. A first wave of a fifth of the complex is still cut off below 510 ms, by 141 ms.

@@ -30,6 +30,8 @@ _WIDEST_MS = 16  # At half its height.
 _CREST_MS = 3
 _RINGING_MS = 40
 _FINE = 4  # Samples of a filter's response in a ms.
+_MOST_TAIL = 0.03  # Of the complex. Such a tail changes the beat by about a tenth.
+_TAIL_CONTRAST = 4  # Of a step along a spike's direction, against that across it.
 _RESTING_MS, _COMPLEX_MS = 40, (25, 130)  # Before its start, and after its end.
 
 
@@ -61,6 +63,18 @@ class Spike:
                 size = excess @ core / (core @ core)
                 course = size * response + np.pad(excess - size * core, _RINGING_MS)
                 piece -= np.outer(course, self.direction)
+
+    def has_tail(self, beat: Array) -> bool:
+        """Whether it leaves the leads shifted in its own direction, as a complex would not."""
+        without = np.pad(beat, [(_RINGING_MS, _RINGING_MS), (0, 0)])
+        self.remove(beat, without, np.array([_RINGING_MS]))
+        times = self.times + _RINGING_MS
+        after = without[times[-_FLANK_MS] : -_RINGING_MS] - without[times[:_FLANK_MS]].mean(axis=0)
+        step = after[:_FLANK_MS].mean(axis=0)
+        along = step @ self.direction
+        across = np.linalg.norm(step - along * self.direction)
+        size = np.linalg.norm(after, axis=1).max()
+        return bool(abs(along) > max(_MOST_TAIL * size, _TAIL_CONTRAST * across))
 
     def _response(self, beat: Array) -> Array:
         """Of the low-pass filter that suits it best, over its times and the ringing round them."""
@@ -125,6 +139,11 @@ def spikes_in(beat: Array, middle: int, earlier: list[Spike], is_paced: bool) ->
                 )
             if pulse.width <= widest or not widths:
                 spikes.append(pulse)
+    if has_many and any(one.is_large and one.is_leading and one.has_tail(beat) for one in spikes):
+        raise BadInputError(
+            "a slow tail follows its pacemaker's spikes, and can't be told from the complex; "
+            "record it with bipolar pacing, or with a lower output"
+        )
     return spikes
 
 

@@ -163,14 +163,17 @@ class Anatomy:
     def _lies_mirrored(self) -> bool:
         """The ventricles are almost their own mirror image, but their place in a chest is not."""
 
-        def misfit(signs: tuple[int, ...]) -> float:
-            usual = _frame(_TO_BASE * signs, _TO_RV * signs)
+        def misfit(axes: Array) -> float:
+            usual = _frame(axes @ _TO_BASE, axes @ _TO_RV)
             if self.has_rv:
                 return _degrees_of(self.frame.T @ usual) / _MOST_TURN_DEGREES
             return math.degrees(math.acos(min(self.frame[2] @ usual[2], 1))) / _MOST_TILT_DEGREES
 
-        signs = min(product((1, -1), repeat=3), key=misfit)
-        return math.prod(signs) < 0 and misfit(signs) < 1
+        flips = [np.diag(signs) for signs in product((1.0, -1.0), repeat=3)]
+        # A script may have written an array's axes as z, y, x. That hardly moves the long axis.
+        reversals = [axes[::-1] for axes in _FROM_LPS.values()] if self.has_rv else []
+        axes = min(flips + reversals, key=misfit)
+        return bool(np.linalg.det(axes) < 0 and misfit(axes) < 1)
 
     def _way_to(self, heart: Ventricles, side: Side) -> tuple[Array, Array]:
         """The distance to that side, and its nearest point."""

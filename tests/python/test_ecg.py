@@ -191,6 +191,14 @@ def test_a_pacemakers_spikes_are_no_part_of_the_beat(low_pass):
         assert (-10 if 10 in spikes else -3) < late < 12 and error < 0.05, spikes
 
 
+@pytest.mark.parametrize(("hz", "share", "ms"), [(40, 0.01, 60), (150, 0.05, 20)])
+def test_a_spike_with_a_slow_tail_is_refused(hz, share, ms, capsys):
+    table, onsets = strip("V" * 11)
+    spikes = with_spikes(0 * table, onsets, {40: 15}, hz)
+    tails = share * signal.lfilter([0, 1], [1, -np.exp(-1000 / RATE / ms)], spikes, axis=0)
+    assert "a slow tail" in refusal(table + spikes - tails, capsys)
+
+
 def test_a_pulse_that_may_be_the_hearts_own_needs_an_option(capsys):
     table, onsets = strip("V" * 11)
     fused = with_spikes(table, onsets, {-60: 4}, 40)

@@ -174,6 +174,13 @@ def test_a_heart_that_lies_mirrored_needs_an_option(signs, capsys):
         assert "--mirrored yes" in capsys.readouterr().err
 
 
+@pytest.mark.parametrize("signs", [(1, 1, 1), (-1, -1, 1)], ids=["RAS", "LPS"])
+def test_axes_in_the_reverse_order_are_a_mirror(signs, capsys):
+    write_image("zyx.nii", 2 * np.eye(3), (np.diag(signs) @ in_the_scanner())[::-1])
+    heart(f"zyx.nii {LABELS} --spacing 1.5 --out case", 2)
+    assert "--mirrored yes" in capsys.readouterr().err
+
+
 def test_a_mirrored_heart_gets_the_mirror_image_of_the_case():
     turns = {"no": in_the_scanner(), "yes": np.diag([-1, 1, 1]) @ in_the_scanner()}
     found = []
