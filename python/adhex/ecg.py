@@ -30,6 +30,8 @@ def _parser() -> argparse.ArgumentParser:
     choose("--like", type=finite, metavar="SECONDS", help="take the beats shaped as the one there")
     choose("--onset", type=finite, metavar="SECONDS", help="the same, and its complex begins there")
     add("--paced", choices=["yes", "no"], help="whether a doubtful pulse is a pacemaker's spike")
+    # Off, since exchanged electrodes give a wrong heart. Turn it on once someone has read the ECG
+    # and found it sound, as in dextrocardia. See journal/median-beats.md.
     add("--electrodes-checked", action="store_true", help="take leads that look exchanged")
     window = f"the seconds to use; at most {LONGEST_SECONDS}"
     add("--window", type=finite, nargs=2, metavar=("FROM", "TO"), help=window)

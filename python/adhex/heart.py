@@ -53,6 +53,8 @@ def _parser() -> argparse.ArgumentParser:
     add("--rv-wall", type=positive, default=4.0, metavar="MM", help="if it has no label; 4")
     angles: dict[str, Any] = {"type": finite, "nargs": 2, "metavar": ("INNER", "OUTER")}
     add("--helix", default=[60.0, -60.0], help="the fibres' angles in degrees; 60 -60", **angles)
+    # Off, since trabeculae would bend the wall's fibres. Turn it on if the labels have none, and
+    # the wall has a narrow thickening, which then keeps its depth. See journal/hearts.md.
     add("--compact", action="store_true", help="take no bump of the wall for a trabecula")
     add("--mirrored", choices=["yes", "no"], help="whether the file's frame is left-handed")
     return parser

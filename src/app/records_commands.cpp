@@ -147,6 +147,9 @@ void add_records_commands(CLI::App& app) {
   // the backup to be this cluster's. See journal/bugs/operator-3.md.
   restorer.command.add_flag("--assume-ours", restorer.options.assume_ours,
                             "Take a backup that names no cluster, or is from before a fresh start");
+  // It needs no backup file. It is off because it replaces the keepers' records, which may be
+  // newer. Turn it on when those are lost, or older than the archive. See
+  // journal/cluster-archive.md.
   restorer.command
       .add_flag("--archive", restorer.options.from_archive,
                 "Take the records from the archive that the cluster's file names")

@@ -48,6 +48,8 @@ void add_user_commands(CLI::App& app) {
   CLI::App& user = *app.add_subcommand("user", "Researchers' credentials")->require_subcommand(1);
   const auto adds = add_command(user, "add", "Write a researcher's own cluster file", add);
   adds.command.add_option("--out", name_a_user(adds).out, "The file; NAME.toml by default");
+  // It is off because an operator can drain nodes and remove anyone's jobs. Turn it on for those
+  // who run the cluster, so that each can be revoked alone. It has no figure and no journal entry.
   adds.command.add_flag("--operator", adds.options.is_operator,
                         "With all the rights of client.toml");
   name_a_user(add_command(user, "revoke",

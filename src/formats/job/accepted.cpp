@@ -16,6 +16,8 @@ const std::string& known(const Entry& name) { return doubt_names()[name.choice(d
 
 Accepted accepted_by_environment() {
   Accepted names;
+  // It accepts a doubt for many jobs, without editing them. It is unset because a doubt stops a
+  // likely mistake. Set it for a sweep whose doubt you have checked once. See journal/doubts.md.
   const char* given = ::secure_getenv("ADHEX_ACCEPT");
   std::istringstream list(given != nullptr ? given : "");
   for (std::string item; std::getline(list, item, ',');) {

@@ -23,6 +23,8 @@ std::optional<RepolarisationSpec> read_repolarisation(const Section& table) {
       bad_input("{} needs observed_repolarisation or observed_apd", weight.key());
     spec.weight = weight.positive();
   }
+  // It gives the map of repolarisation. It is off because the run must then last, and be computed,
+  // until the tissue recovers. Turn it on to see durations. See journal/repolarisation.md.
   const Entry asked = table["repolarisation"];
   const bool wanted = asked ? asked.boolean() : spec.field.has_value();
   if (spec.field && !wanted)
@@ -112,6 +114,8 @@ void read_further_outputs(const Section& table, JobFile& job, BeatSpec& beat) {
   spec.initial = read_fields_of_states(table["initial"], states);
   if (table["initial_from"]) take_final_states(table["initial_from"], states, job, spec);
   spec.cotangents = read_fields_of_states(table["final_cotangent"], states);
+  // A later job can then start from this one's end. It is off because it adds a field for each
+  // state to the result. Turn it on to pace a beat from an earlier one. See journal/movies.md.
   spec.writes_final =
       (table["final_state"] && table["final_state"].boolean()) || !spec.cotangents.empty();
 }
