@@ -11,7 +11,7 @@
 namespace adhex::model {
 namespace {
 
-constexpr std::uint64_t known_digest = 0x7ce1aba2ea683b3a;
+constexpr std::uint64_t known_digest = 0xeadc45ccc3c480cd;
 
 Problem known_problem(const Equation& equation) {
   Problem problem{.grid = {.shape = {5, 6, 11}, .spacing = {0.2, 0.25, 0.3}},

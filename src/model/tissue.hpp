@@ -4,7 +4,9 @@
 // kernel's x, then y, then z, times coefficient_scales().
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <tuple>
 
@@ -42,47 +44,76 @@ inline constexpr std::array<std::array<int, 2>, 6> tensor_axes{
 ADHEX_INLINE auto diffusivity(auto sigma_l, auto sigma_t, auto x, auto y, auto z, auto chi,
                               auto cm) {
   const auto capacity = chi * cm;
-  const auto across = sigma_t / capacity;
-  const auto along = (sigma_l - sigma_t) / (capacity * (x * x + y * y + z * z));
-  return std::tuple{along * x * x + across, along * y * y + across, along * z * z + across,
-                    along * x * y,          along * x * z,          along * y * z};
+  const auto square = x * x + y * y + z * z;
+  const auto along = (sigma_l - sigma_t) / (capacity * square);
+  // Neither conductivity's derivative is a difference, which would lose a small one. The last term
+  // is zero, and has those by the fibre.
+  const auto diagonal = [&](auto own, auto others) {
+    const double share = value_of(own) / value_of(square);
+    const double rest = value_of(others) / value_of(square);
+    const auto turn = rest * (own - value_of(own)) - share * (others - value_of(others));
+    return (sigma_l * share + sigma_t * rest) / capacity + value_of(along) * turn;
+  };
+  return std::tuple{diagonal(x * x, y * y + z * z),
+                    diagonal(y * y, x * x + z * z),
+                    diagonal(z * z, x * x + y * y),
+                    along * x * y,
+                    along * x * z,
+                    along * y * z};
 }
 
-/// One cell's D = along f f' + across I, in four numbers. Its fibre f is scaled so that
-/// f_y = 1/4 - f_x^2 - f_z^2, which is a stereographic projection. Its length is then from 1/4 to
-/// 1/2, and a part that is zero along x or z stays so.
+/// One cell's D = along f f' + across I, in four numbers. Its fibre f is scaled so that its largest
+/// part is 1, and the other two are kept, so each is as precise as it was given, however small.
+/// `fibre_x` is f_x, or f_y if f_x is the largest; its last bit tells which. Likewise `fibre_z`.
 template <class N>
 struct Conduction {
   N along, across, fibre_x, fibre_z;
 };
 
-inline double square_of_short_fibre(double x, double z) {
-  const double length = 0.25 + x * x + z * z;
-  return length * length;
+/// It takes those two. Here and below, N is an OrZero.
+template <class N>
+ADHEX_INLINE std::array<N, 3> whole_fibre(const N& x, const N& z) {
+  const auto one = widen<decltype(x.value)>(1.0);
+  const auto along_x = has_last_bit(x.value);
+  const N part_x{blend(along_x, one, x.value), false};
+  const N part_y{blend(along_x, x.value, one), false};
+  if (z.zero) return {part_x, part_y, z};
+  const auto along_z = has_last_bit(z.value);
+  return {part_x, N{blend(along_z, z.value, part_y.value), false},
+          N{blend(along_z, one, z.value), false}};
 }
 
-/// It takes the arguments of diffusivity().
+inline std::array<double, 3> plain_whole_fibre(double x, double z) {
+  const auto parts = whole_fibre<OrZero<double>>({x, false}, {z, false});
+  return {parts[0].value, parts[1].value, parts[2].value};
+}
+
+inline double square_of_short_fibre(double short_x, double short_z) {
+  const auto [x, y, z] = plain_whole_fibre(short_x, short_z);
+  return x * x + y * y + z * z;
+}
+
+/// It takes the arguments of diffusivity(). A marked zero is subnormal, and so counts as zero.
 inline Conduction<double> conduction_of(double sigma_l, double sigma_t, double x, double y,
                                         double z, double chi, double cm) {
-  const double length = std::sqrt(x * x + y * y + z * z);
-  const double scale = 2 * (y < 0 ? y - length : y + length);
-  const double fibre_x = x / scale + 0.0;
-  const double fibre_z = z / scale + 0.0;
+  const bool along_z = std::abs(z) > std::max(std::abs(x), std::abs(y));
+  const bool along_x = !along_z && std::abs(x) > std::abs(y);
+  const double largest = along_z ? z : along_x ? x : y;
+  const auto kept = [&](double part, bool is_largest) {
+    const auto bits = std::bit_cast<std::uint64_t>((is_largest ? y : part) / largest + 0.0);
+    return std::bit_cast<double>(bits / 2 * 2 + (is_largest ? 1 : 0));
+  };
+  const double fibre_x = kept(x, along_x);
+  const double fibre_z = kept(z, along_z);
   const double capacity = chi * cm;
   return {(sigma_l - sigma_t) / (capacity * square_of_short_fibre(fibre_x, fibre_z)),
           sigma_t / capacity, fibre_x, fibre_z};
 }
 
-/// Here and below, N is an OrZero.
-template <class N>
-ADHEX_INLINE N short_fibre_y(const N& x, const N& z) {
-  return fnma(z, z, fnma(x, x, N{widen<decltype(x.value)>(0.25), false}));
-}
-
 template <class N>
 ADHEX_INLINE Tensor<N> tensor_of(const Conduction<N>& cell) {
-  const auto& [along, across, x, z] = cell;
-  const N y = short_fibre_y(x, z);
+  const auto& [along, across, short_x, short_z] = cell;
+  const auto [x, y, z] = whole_fibre(short_x, short_z);
   const N along_x = along * x;
   const N along_y = along * y;
   return {.xx = fma(along_x, x, across),
@@ -105,8 +136,9 @@ inline std::array<double, 6> plain_tensor_of(const std::array<double, tissue_par
 /// capacity and square_of_short_fibre(). The second is no difference of a trace and the first,
 /// which could be far larger.
 template <class N>
-ADHEX_INLINE std::array<N, 2> by_conductivities(const Tensor<N>& by, const N& x, const N& z) {
-  const N y = short_fibre_y(x, z);
+ADHEX_INLINE std::array<N, 2> by_conductivities(const Tensor<N>& by, const N& short_x,
+                                                const N& short_z) {
+  const auto [x, y, z] = whole_fibre(short_x, short_z);
   const N xx = x * x;
   const N yy = y * y;
   const N zz = z * z;

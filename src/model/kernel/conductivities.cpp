@@ -170,10 +170,11 @@ Conduction<double> Conductivities::conduction(const Place& place) const {
 }
 
 Conductivities::Cell Conductivities::cell(const Place& place) const {
-  const auto [along, across, x, z] = conduction(place);
+  const auto [along, across, short_x, short_z] = conduction(place);
+  const auto [x, y, z] = plain_whole_fibre(short_x, short_z);
   const double capacity = kept_[chi][place.index] * kept_[cm][place.index];
-  const double square = square_of_short_fibre(x, z);
-  Cell values{(across + along * square) * capacity, across * capacity, x, 0.25 - x * x - z * z, z};
+  const double square = square_of_short_fibre(short_x, short_z);
+  Cell values{(across + along * square) * capacity, across * capacity, x, y, z};
   const bool has_fibres = std::all_of(kept_.begin() + first_fibre, kept_.begin() + chi,
                                       [](PaddedValues part) { return part.values != nullptr; });
   for (int p = 0; p < tissue_parameters; ++p) {

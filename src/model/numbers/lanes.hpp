@@ -38,6 +38,9 @@ ADHEX_INLINE unsigned reaching(LaneMask lanes, Lanes a, Lanes level) {
   return _mm512_mask_cmp_pd_mask(lanes, level, a, _CMP_LE_OQ);
 }
 ADHEX_INLINE LaneMask lanes_of(std::uint8_t bits, int /*part*/ = 0) { return bits; }
+ADHEX_INLINE LaneMask has_last_bit(Lanes a) {
+  return _mm512_test_epi64_mask(_mm512_castpd_si512(a), _mm512_set1_epi64(1));
+}
 ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) { return _mm512_mask_mov_pd(b, mask, a); }
 ADHEX_INLINE Lanes only(LaneMask mask, Lanes a) { return _mm512_maskz_mov_pd(mask, a); }
 ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
@@ -115,6 +118,8 @@ inline constexpr struct ByteMasks {
 ADHEX_INLINE LaneMask lanes_of(std::uint8_t bits, int part = 0) {
   return reinterpret_cast<const LaneMask*>(byte_masks.of[bits])[part];
 }
+/// Only for blend(), which looks at the mask's signs alone.
+ADHEX_INLINE LaneMask has_last_bit(Lanes a) { return __builtin_bit_cast(LaneMask, a) << 63; }
 ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) {
 #if defined(ADHEX_VECTORS_AVX2)
   // GCC 12 would compare the mask with zero first.
@@ -122,7 +127,7 @@ ADHEX_INLINE Lanes blend(LaneMask mask, Lanes a, Lanes b) {
   asm("vblendvpd %3, %2, %1, %0" : "=x"(blended) : "x"(b), "xm"(a), "x"(mask));
   return blended;
 #else
-  return mask ? a : b;
+  return mask < 0 ? a : b;
 #endif
 }
 /// +0 in the other lanes, whatever they held.

@@ -42,6 +42,8 @@ ADHEX_INLINE double fnma(double a, double b, double c) { return fused(-a, b, c);
 ADHEX_INLINE double root(double a) { return __builtin_sqrt(a); }
 ADHEX_INLINE double smaller(double a, double b) { return a < b ? a : b; }
 ADHEX_INLINE double larger(double a, double b) { return a > b ? a : b; }
+ADHEX_INLINE bool has_last_bit(double a) { return __builtin_bit_cast(std::uint64_t, a) % 2 == 1; }
+ADHEX_INLINE double blend(bool first, double a, double b) { return first ? a : b; }
 ADHEX_INLINE bool all_below(double a, double b) { return a < b; }
 ADHEX_INLINE bool all_below(Lanes a, double b) { return all_lanes(below(a, widen<Lanes>(b))); }
 
