@@ -30,6 +30,24 @@ These are from `bench/fit_rivals.py window --seeds 2000 2079`, with 40 fits of e
 | cells that are true and trusted | 0.16 | 0.14 | 0.35 | 0.29 |
 | million cell-steps | 233 | 358 | 213 | 269 |
 
-So sound sheets with few points pay a quarter more work on average, and a sixth of their trusted cells. A fit that a limit of under 12 iterations cuts off is at no minimum, and makes no trial.
+So sound sheets with few points pay a quarter more work on average, and a sixth of their trusted cells.
 
-**Left.** The fields stay those of the first search. Open edges in the kernel would mend them, and make the trial exact.
+## Every window that is not ruled out is tried
+That trial still let 5 of 60 windows pass without a word. It began only if the slope promised a gain, which asks whether a window could *win*. But the trust must go unless the window has *lost*. So the search is now left out only if the slope alone rules the window out, by the same 9 variances.
+
+To see what the edge alone does, a model fitted each window's twin too: the same tissue, points and noise, with true walls. A cell is *spoilt* if it is false, trusted, and 10% slower than in the twin. That showed three more leaks.
+
+| seeds 2000 to 2119, each change on top of the last | windows named, of 60 | their cells spoilt | sound sheets in doubt, of 60 | their cells true and trusted | their million cell-steps |
+|---|---|---|---|---|---|
+| before | 55 | 0.017 | 12 | 0.316 | 265 |
+| the trial runs unless the slope rules it out | 59 | 0.014 | 25 | 0.299 | 374 |
+| a slow rim at one edge no longer ends the checks of the others | 59 | 0.009 | 25 | 0.297 | 377 |
+| cells differ from 5%, not 7%, since the formula finds half of the true difference | 60 | 0.005 | 26 | 0.283 | 377 |
+| with `iterations = 8`, before: no trial | 18 | 0.018 | 0 | 0.181 | 51 |
+| with a trial whose loss rules nothing out (lost) | 56 | 0.003 | 56 | 0.094 | 95 |
+| with a trial like any other | 58 | 0.002 | 22 | 0.154 | 95 |
+
+No field changed, and no sound fit's first word. The cells that sound sheets lose do depend on the edge, and their recordings can't settle it. Limits of 3 or 4% spoilt no fewer than 0.005.
+A first look's trial takes as many iterations as the fit did, even after a stop. At first it heeded the stop, and a stopped fit then lacked the bits of a shorter one.
+
+**Left.** In 3 of 60 windows, 4 to 6% of the cells are still spoilt. The edge moves them by 10 to 15%, and too few points do the rest. The fields stay those of the first search. Open edges in the kernel would mend them, and make the trial exact.

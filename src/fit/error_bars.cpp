@@ -101,7 +101,7 @@ AnyOps ErrorBar::measure_detail() const {
   const std::string level = level_name(unknown_.name);
   const std::string trust = trust_name_of(settings_, unknown_);
   AnyOps ops{Copy{level, solution_name}};
-  add_blur(texture_.length, grid_, ops);
+  ops.emplace_back(Blur{texture_.length});
   ops.insert(ops.end(), {Combine{solution_name, {{1, level}, {-1, solution_name}}},
                          Map{Map::log_size, solution_name}, SumRegions{trust},
                          products(solution_name, trust), drop_smoother()});
@@ -116,7 +116,7 @@ void ErrorBar::take_detail(std::span<const double> sums) {
 
 AnyOps ErrorBar::draw_detail(int member) const {
   AnyOps ops{Scatter{solution_name, Digest::key(truth_name(member))}};
-  add_blur(texture_.length, grid_, ops);
+  ops.emplace_back(Blur{texture_.length});
   ops.insert(ops.end(), {SumRegions{solution_name}, products(solution_name, solution_name)});
   return ops;
 }
@@ -146,7 +146,7 @@ AnyOps ErrorBar::write_ends(int members, double widening) const {
   const std::string level = level_name(unknown_.name);
   const double unseen = unseen_error();
   AnyOps ops{Combine{solution_name, {{widening * widening / members, squares_name(members)}}}};
-  if (settings_.regions == 0) add_blur(texture_.length / 2, grid_, ops);
+  if (settings_.regions == 0) ops.emplace_back(Blur{texture_.length / 2});
   const std::string trust = trust_name_of(settings_, unknown_);
   // Regions that are only crossed share a delay in any way, and no member's detail shows that.
   if (settings_.regions > 0) {

@@ -39,8 +39,8 @@ double widening_for(double degrees_of_freedom);
 class ErrorBar {
  public:
   /// All must outlive it.
-  ErrorBar(const Settings& settings, const Unknown& unknown, const Grid& grid, Texture& texture)
-      : settings_(settings), unknown_(unknown), grid_(grid), texture_(texture) {}
+  ErrorBar(const Settings& settings, const Unknown& unknown, Texture& texture)
+      : settings_(settings), unknown_(unknown), texture_(texture) {}
 
   // These need the fitted targets, and their trust.
   AnyOps survey() const;
@@ -67,7 +67,6 @@ class ErrorBar {
 
   const Settings& settings_;
   const Unknown& unknown_;
-  const Grid& grid_;
   Texture& texture_;
 };
 

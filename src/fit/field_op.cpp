@@ -207,8 +207,8 @@ class Block {
     return {};
   }
 
-  Sums operator()(const SetBlur& op) {
-    set_blur(op.area, cells_, registers_);
+  Sums operator()(const Blur& /*op*/) const {
+    ADHEX_CHECK(false);
     return {};
   }
 

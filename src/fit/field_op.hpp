@@ -156,10 +156,11 @@ struct Stiffen {
   ADHEX_FIELDS(unknown, term)
 };
 
-/// Writes the smoother's M and L for an implicit step of diffusion over this area, in mm^2.
-struct SetBlur {
-  double area = 0;
-  ADHEX_FIELDS(area)
+/// Blurs the smoother's u, much as a Gaussian whose deviation is `width` mm would. It has exchanges
+/// of its own, so a block takes it through a Blurring, and not through apply().
+struct Blur {
+  double width = 0;
+  ADHEX_FIELDS(width)
 };
 
 /// Changes the smoother's u by `momentum` times its last change, plus `gain` times Jacobi's.
@@ -337,7 +338,7 @@ struct RegressOnBearings {
 
 using FieldOp =
     std::variant<Drop, Copy, Start, SumRegions, FillRegions, Expand, Differentiate, Record,
-                 Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen, SetBlur, Sweep,
+                 Products, Move, SumPlaces, Deviate, Chain, Pose, Stiffen, Blur, Sweep,
                  StepProducts, SumTorque, Rotate, CountCrossed, TurnLevels, TurnTargets, Displace,
                  Appraise, Write, SumEntries, Subtract, AddSignatures, SquareLeadSlopes, TakeSlopes,
                  ListKnown, KeepWithin, ShiftLevels, SumBearings, RegressOnBearings>;

@@ -93,7 +93,7 @@ void Objective::add_differentiate(const Unknown& unknown, const Evaluated& at,
 /// `source` writes the smoother's u.
 void Objective::add_blurred(FieldOp source, std::vector<FieldOp>& ops) const {
   ops.push_back(std::move(source));
-  add_blur(settings_.blur, extent_.neighbourhood, ops);
+  ops.emplace_back(Blur{settings_.blur});
 }
 
 // Times go as the conductivity to the power -1/2.

@@ -10,11 +10,10 @@ namespace adhex::fit {
 namespace {
 
 /// Takes most of what is smoother than `width` out of the smoother's u, and overwrites `spare`.
-void add_high_pass(double width, const Extent& extent, const std::string& spare,
-                   std::vector<FieldOp>& ops) {
+void add_high_pass(double width, const std::string& spare, std::vector<FieldOp>& ops) {
   constexpr double taken = 0.87;
   ops.emplace_back(Copy{solution_name, spare});
-  add_blur(width, extent.neighbourhood, ops);
+  ops.emplace_back(Blur{width});
   ops.emplace_back(Subtract{spare, taken});
 }
 
@@ -34,12 +33,12 @@ void add_preconditioned(const Unknown& unknown, const Term& term, const Extent& 
     ops.emplace_back(pose);
     if (fitted_width > 0) {
       ops.emplace_back(Copy{source_name, solution_name});
-      add_high_pass(fitted_width, extent, steps, ops);
+      add_high_pass(fitted_width, steps, ops);
       ops.insert(ops.end(), {Copy{solution_name, steps}, pose, Copy{steps, source_name}});
     }
     ops.emplace_back(Stiffen{unknown, term});
     add_solution(mass / largest_pivot, ops);
-    if (fitted_width > 0) add_high_pass(fitted_width, extent, steps, ops);
+    if (fitted_width > 0) add_high_pass(fitted_width, steps, ops);
     ops.emplace_back(Copy{solution_name, steps});
   }
   ops.emplace_back(drop_smoother());

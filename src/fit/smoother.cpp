@@ -48,12 +48,6 @@ double neighbourhood(const Grid& grid) {
   return sum;
 }
 
-void set_blur(double area, const Cells& cells, Registers& registers) {
-  registers[links_name] = make_links(cells, [&](std::size_t, std::size_t) { return area; });
-  registers[mass_name] = Values(cells.owned_count(), 1);
-  registers[pivot_name] = Values(cells.owned_count(), 1 + area * neighbourhood(cells.grid()));
-}
-
 void set_links(const Values& stiffness, std::span<const Values> fibres, const Cells& cells,
                Registers& registers) {
   const Values& links = registers[links_name] =

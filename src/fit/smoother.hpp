@@ -1,5 +1,5 @@
 // Approximate solutions of (M + L) u = b, where M is diagonal and L joins each cell to its six
-// neighbours. A fit blurs its fields with them, and preconditions its steps.
+// neighbours. A fit preconditions its steps with them.
 //
 // Chebyshev's iteration needs no sums, so a whole solution is one list of ops, and is linear and
 // symmetric in b. This is the blocks' side; sweeps.hpp makes the lists.
@@ -25,9 +25,6 @@ inline constexpr int smoother_vectors = 11;
 
 /// The sum of 1 / spacing^2 over an inner cell's neighbours.
 double neighbourhood(const Grid& grid);
-
-/// Writes M = 1 and L = `area` times the Laplacian, with one pivot for all cells.
-void set_blur(double area, const Cells& cells, Registers& registers);
 
 /// Writes L from each padded cell's stiffness towards the three cells that follow it, and the
 /// pivots of M + L. With `fibres`, a link between two of opposite signs joins u to -u.

@@ -7,9 +7,9 @@
 
 namespace adhex::fit {
 
-/// Blurs the smoother's u, much as a Gaussian whose deviation is `width` mm would. That leaves a
-/// constant as it is, and is its own transpose. `neighbourhood` is the grid's.
-void add_blur(double width, double neighbourhood, std::vector<FieldOp>& ops);
+/// Chebyshev's iteration, for a system whose eigenvalues over its pivots lie between `least` and 2.
+/// The error falls to about 2 exp(-2 `accuracy`); past 200 sweeps, not in the smoothest modes.
+std::vector<Sweep> chebyshev_sweeps(double least, double accuracy);
 
 /// Solves the system in hand roughly, from u = 0. `mass_share` is a typical cell's M over the
 /// largest pivot.

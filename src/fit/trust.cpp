@@ -115,12 +115,6 @@ double probe_size(const model::Problem& problem) {
   return size;
 }
 
-void add_blur(double width, const Grid& grid, AnyOps& ops) {
-  std::vector<FieldOp> sweeps;
-  add_blur(width, neighbourhood(grid), sweeps);
-  ops.insert(ops.end(), sweeps.begin(), sweeps.end());
-}
-
 Trust::Trust(const Settings& settings, const Grid& grid, double radius, double probe_size,
              std::map<std::string, Phase> phases)
     : settings_(settings),
@@ -164,7 +158,7 @@ std::vector<std::string> Trust::product_names(const Settings& settings, int prob
 }
 
 void Trust::add_slopes(const Unknown& unknown, int part, int probe, AnyOps& ops) const {
-  if (settings_.regions == 0) add_blur(grain_, grid_, ops);
+  if (settings_.regions == 0) ops.emplace_back(Blur{grain_});
   const auto add_squares = [&](std::string (*name)(const Unknown&, int)) {
     const std::string before = name(unknown, probe);
     Combine sum{name(unknown, probe + 1), {{1, solution_name}}};
@@ -174,7 +168,7 @@ void Trust::add_slopes(const Unknown& unknown, int part, int probe, AnyOps& ops)
   if (is_smeared(unknown)) {
     const std::string whole = part_name(unknown, part);
     ops.emplace_back(Copy{solution_name, whole});
-    add_blur(coupling, grid_, ops);
+    ops.emplace_back(Blur{coupling});
     ops.emplace_back(Subtract{whole});
     add_squares(sharp_squares_name);
     ops.insert(ops.end(), {Copy{whole, solution_name}, Drop{{whole}}});
@@ -201,7 +195,7 @@ void Trust::add_products(int probe, AnyOps& ops) const {
   for (const Unknown& unknown : settings_.unknowns) {
     for (int part = 0; part < parts_of(unknown); ++part) {
       ops.push_back(slopes(unknown, part));
-      add_blur(grain_, grid_, ops);
+      ops.emplace_back(Blur{grain_});
       ops.insert(ops.end(), {Copy{solution_name, part_name(unknown, part)}, drop_smoother()});
     }
   }
@@ -224,7 +218,7 @@ void Trust::add_products(int probe, AnyOps& ops) const {
 void Trust::add_smooth_products(int probes, AnyOps& ops) const {
   for (const std::string& products : product_names(settings_, probes)) {
     ops.emplace_back(Copy{products, solution_name});
-    add_blur(4 * grain_, grid_, ops);
+    ops.emplace_back(Blur{4 * grain_});
     ops.emplace_back(Copy{solution_name, products});
   }
 }
@@ -232,7 +226,7 @@ void Trust::add_smooth_products(int probes, AnyOps& ops) const {
 void Trust::add_beat(const AddSignatures& signatures, double mean, AnyOps& ops) const {
   constexpr double far_share = 0.01;
   ops.emplace_back(Combine{solution_name, {{1, signatures.weights}}, far_share * mean});
-  add_blur(reach_, grid_, ops);
+  ops.emplace_back(Blur{reach_});
   ops.insert(ops.end(), {Copy{solution_name, signatures.weights}, signatures,
                          Drop{{signatures.weights}}, drop_smoother()});
 }
@@ -253,7 +247,7 @@ void Trust::add_curvatures(int probes, AnyOps& ops) const {
     const std::string sharp = sharp_squares_name(unknown, probes);
     ops.insert(ops.end(), {Combine{solution_name, {{factor, sharp}}}, Drop{{sharp}},
                            Map{Map::saturation, solution_name}});
-    add_blur(2 * grain_, grid_, ops);
+    ops.emplace_back(Blur{2 * grain_});
     ops.insert(ops.end(),
                {Map{Map::square, solution_name},
                 Pair{near_name(unknown), Pair::product, near_name(unknown), solution_name}});
@@ -265,7 +259,7 @@ void Trust::add_curvatures(int probes, AnyOps& ops) const {
 void Trust::add_nearness(const std::string& density, AnyOps& ops) const {
   ops.insert(ops.end(), {Map{Map::share, density},
                          Combine{solution_name, {{point_worth * cells_in(reach_), density}}}});
-  add_blur(reach_, grid_, ops);
+  ops.emplace_back(Blur{reach_});
   ops.insert(ops.end(), {Map{Map::saturation, solution_name}, Copy{solution_name, density}});
 }
 
@@ -274,7 +268,7 @@ double Trust::cells_heard() const { return cells_in(hearing); }
 void Trust::add_hearing(const std::string& density, AnyOps& ops) const {
   const double worth = electrode_worth * cells_heard() / cells_in(reach_);
   ops.emplace_back(Combine{solution_name, {{worth, density}}});
-  add_blur(hearing, grid_, ops);
+  ops.emplace_back(Blur{hearing});
   ops.emplace_back(Copy{solution_name, density});
 }
 
@@ -307,7 +301,7 @@ void Trust::add_rating(int probes, const std::vector<Unknown>& rivals, AnyOps& o
     const std::string curvature = squares_name(unknown, probes);
     ops.insert(ops.end(), {Copy{curvature, solution_name}, Drop{{curvature}},
                            Map{Map::saturation, solution_name}});
-    if (settings_.regions == 0) add_blur(2 * grain_, grid_, ops);
+    if (settings_.regions == 0) ops.emplace_back(Blur{2 * grain_});
     const std::string own = trust_name_of(settings_, unknown);
     ops.insert(ops.end(),
                {Combine{own, {{0.5, near_name(unknown)}}, 0.5},

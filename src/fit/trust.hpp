@@ -116,7 +116,4 @@ class Trust {
   double reach_;  ///< mm: that over which a recorded point is near.
 };
 
-/// Blurs the smoother's u.
-void add_blur(double width, const Grid& grid, AnyOps& ops);
-
 }  // namespace adhex::fit

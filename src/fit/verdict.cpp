@@ -4,6 +4,10 @@
 
 namespace adhex::fit {
 
+bool Verdict::has(Concern concern) const {
+  return std::ranges::count(notes, concern, &Note::concern) > 0;
+}
+
 std::string Verdict::text() const {
   std::string text = reason.sentence();
   const auto failed = std::ranges::find_if(notes, &Note::fails);

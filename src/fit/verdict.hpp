@@ -46,6 +46,7 @@ struct Verdict {
     add({concern, false, std::move(sentences)});
   }
 
+  bool has(Concern concern) const;
   std::string text() const;
 
  private:

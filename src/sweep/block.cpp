@@ -5,8 +5,10 @@
 
 #include "base/fingerprint.hpp"
 #include "base/memory_ceiling.hpp"
+#include "fit/blur.hpp"
 #include "fit/registers.hpp"
 #include "fit/site_fronts.hpp"
+#include "fit/smoother.hpp"
 #include "fit/starts.hpp"
 #include "model/grain.hpp"
 #include "model/larchmont.hpp"
@@ -27,12 +29,12 @@ const model::Equation& exact_equation(const model::Problem& problem) {
 }
 
 /// Such ops come in runs of hundreds that rewrite the same few registers, so those are sealed only
-/// when the run has ended. Writing the smoother's matrix ends a run, since that then rests through
-/// many sweeps.
+/// when the run has ended. A blur or a new matrix for the smoother ends a run, since the registers
+/// then rest through many sweeps.
 bool is_brief(const Op& op) {
   if (const auto* field = std::get_if<fit::FieldOp>(&op)) {
     return !std::holds_alternative<fit::Stiffen>(*field) &&
-           !std::holds_alternative<fit::SetBlur>(*field);
+           !std::holds_alternative<fit::Blur>(*field);
   }
   return std::holds_alternative<fit::CellOp>(op) || std::holds_alternative<Look>(op);
 }
@@ -466,6 +468,14 @@ Routine Block::run(const fit::FieldOp& op) {
   Fields padded;
   // The receipt names the exchange after the evaluation's last beat, whichever team ran that.
   ghosts_->set_beat(static_cast<int>(problem_->beats.size()) - 1);
+  if (const auto* blur = std::get_if<fit::Blur>(&op)) {
+    fit::Blurring blurring(*blur, *cells_, get(fit::solution_name));
+    for (; !blurring.stale().empty(); blurring.sweep()) {
+      for (Values& values : blurring.stale()) co_await ghosts_->fill(fit::solution_name, values);
+    }
+    registers_[fit::solution_name] = blurring.result();
+    co_return;
+  }
   const Names names = fit::reads_ghosts_of(op);
   for (const std::string& name : names) {
     Values& values = padded[name] = cells_->pad(get(name));

@@ -76,6 +76,19 @@ def test_a_rim_that_the_field_and_the_residuals_share_is_not_trusted():
     assert (false & (fit["trust"] > 0.5)).mean() < 0.02
 
 
+def test_a_window_is_tried_though_no_residual_leans_to_it():
+    fit = fit_in_a_window(np.full((52, 52), 0.3), 20, (4, 5), 25, 30)
+    assert "whether it goes on beyond" in fit.info["verdict"]
+
+
+def test_a_rim_at_one_edge_leaves_no_false_rim_at_the_others_trusted():
+    fit = fit_in_a_window(np.full((52, 52), 0.3), 20, (4, 5), 25, 7)
+    false = abs(fit["sigma_l"] / 0.3 - 1) > 0.2
+    assert "slow along its edge" in fit.info["verdict"]
+    assert false.mean() > 0.3
+    assert (false & (fit["trust"] > 0.5)).mean() < 0.02
+
+
 @pytest.mark.parametrize("margin", [20, 0])
 def test_a_scar_hides_no_false_rim_from_thirty_electrodes(margin):
     from_scar = np.hypot(*(np.indices((52, 52)).T / 4 - [9, 4]).T) - 2.2

@@ -6,8 +6,9 @@
 namespace adhex::driver {
 namespace {
 
-constexpr std::array checks{check_rims, try_rivals, doubt_flattened_patches,
-                            check_level_of_durations, doubt_overhangs};
+constexpr std::array checks{
+    check_rims,     check_walls, try_rivals, doubt_flattened_patches, check_level_of_durations,
+    doubt_overhangs};
 
 std::string checked_name(const std::string& trust, int finished) {
   return fmt::format("checked.{}.{}", trust, finished);

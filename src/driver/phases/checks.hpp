@@ -9,8 +9,10 @@
 
 namespace adhex::driver {
 
-/// If it finds no slow rim, it goes on as the phase that doubts the walls: see walls.cpp.
+/// Takes the trust near those edges along which the field is slow.
 Routine check_rims(const Fitted& fitted);
+/// Goes on as the phase that doubts all walls: see walls.cpp.
+Routine check_walls(const Fitted& fitted);
 /// Causes other than the tissue: a filter, or another anisotropy.
 Routine try_rivals(const Fitted& fitted);
 /// Halves the trust where a patch of recorded repolarisation is left unexplained.
@@ -21,7 +23,7 @@ Routine doubt_overhangs(const Fitted& fitted);
 
 /// mm. A front's slowness as it comes to a wall is its mean over about this.
 inline constexpr double approach_width = 1;
-fit::AnyOps blurring(const std::string& name, double width, const Grid& grid);
+void add_blur(const std::string& name, double width, Ops& ops);
 
 /// Writes where a beat's fronts gain before the walls, as their slowness towards those, blurred
 /// over `width` mm.

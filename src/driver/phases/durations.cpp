@@ -61,10 +61,8 @@ Ops recoveries(const model::Problem& problem, int beat, int loose) {
   return {late, fit::Copy{late_name, shown_name}, Map{Map::known, shown_name}};
 }
 
-void add_blurred(const std::string& name, double width, const Grid& grid, Ops& ops) {
-  fit::AnyOps sweeps{fit::Copy{name, fit::solution_name}};
-  fit::add_blur(width, grid, sweeps);
-  add_all(sweeps, ops);
+void add_blurred(const std::string& name, double width, Ops& ops) {
+  ops.insert(ops.end(), {fit::Copy{name, fit::solution_name}, fit::Blur{width}});
 }
 
 /// Writes 0 where a beat's durations are longer than around, and else 1. Long patches hold out
@@ -76,7 +74,7 @@ void add_short_cells(const model::Problem& problem, int beat, Ops& ops) {
                            {-1, model::activation_name(beat)}};
   }
   ops.emplace_back(durations);
-  add_blurred(shown_name, surroundings_width, problem.grid, ops);
+  add_blurred(shown_name, surroundings_width, ops);
   ops.insert(ops.end(),
              {Combine{shown_name, {{1, shown_name}, {-1, fit::solution_name}}},
               Map{Map::positive, shown_name}, Combine{shown_name, {{-1, shown_name}}, 1}});
@@ -85,14 +83,14 @@ void add_short_cells(const model::Problem& problem, int beat, Ops& ops) {
 /// Halves these trusts in the unknown's narrow patches, among the cells of an add_short_cells().
 /// Two sums, of which the first counts the cells there.
 void add_narrow_patches(const fit::Unknown& unknown, const std::set<std::string>& trusts,
-                        const Grid& grid, Ops& ops) {
+                        Ops& ops) {
   const std::string blurred = fit::solution_name;
   ops.emplace_back(fit::TakeLevels{unknown, own_name});
-  add_blurred(own_name, surroundings_width, grid, ops);
+  add_blurred(own_name, surroundings_width, ops);
   ops.insert(ops.end(),
              {Combine{sums_name, {{1, own_name}, {-1, blurred}}}, Map{Map::square, sums_name},
               Map{Map::square, own_name}, Pair{chance_name, Pair::product, blurred, blurred}});
-  add_blurred(own_name, surroundings_width, grid, ops);
+  add_blurred(own_name, surroundings_width, ops);
   ops.insert(
       ops.end(),
       {Combine{own_name,
@@ -100,7 +98,7 @@ void add_narrow_patches(const fit::Unknown& unknown, const std::set<std::string>
        Combine{sums_name, {{1, sums_name}}, -least_contrast * least_contrast},
        Pair{own_name, Pair::least, own_name, sums_name}, Map{Map::positive, own_name},
        Pair{own_name, Pair::product, own_name, shown_name}, fit::SumRegions{own_name}});
-  add_blurred(own_name, margin_width, grid, ops);
+  add_blurred(own_name, margin_width, ops);
   ops.insert(ops.end(), {Combine{own_name, {{1, own_name}, {1, blurred}}, -margin_share},
                          Map{Map::positive, own_name}, Combine{own_name, {{-0.5, own_name}}, 1}});
   for (const std::string& trust : trusts)
@@ -195,9 +193,7 @@ Routine doubt_flattened_patches(const Fitted& fitted) {
   }
   const std::string blurred = fit::solution_name;
   Ops ops;
-  const auto blur = [&](const std::string& name, double width) {
-    add_blurred(name, width, fitted.problem.grid, ops);
-  };
+  const auto blur = [&](const std::string& name, double width) { add_blurred(name, width, ops); };
   double usual = INFINITY;
   add_late_residuals(fitted, usual, ops);
   ops.insert(ops.end(), {Combine{chance_name}, fit::Copy{weights_name, bound_name},
@@ -232,7 +228,7 @@ Routine doubt_flattened_patches(const Fitted& fitted) {
     Ops halving;
     add_short_cells(fitted.problem, std::ranges::find_if(recordings, is_late)->beat, halving);
     add_narrow_patches(unknown, {fit::trust_name, fit::trust_name_of(fitted.settings, unknown)},
-                       fitted.problem.grid, halving);
+                       halving);
     co_await fitted.fit.add_up(std::move(halving), sums);
     doubted += sums[0];
   }

@@ -28,7 +28,7 @@ std::vector<fit::ErrorBar> bars_of(const Fit& fit, saves::Ensemble& ensemble) {
   std::vector<fit::ErrorBar> bars;
   for (std::size_t u = 0; u < settings.unknowns.size(); ++u) {
     if (!settings.unknowns[u].is_fibre())
-      bars.emplace_back(settings, settings.unknowns[u], fit.problem.grid, ensemble.textures.at(u));
+      bars.emplace_back(settings, settings.unknowns[u], ensemble.textures.at(u));
   }
   return bars;
 }

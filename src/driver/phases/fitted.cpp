@@ -24,8 +24,9 @@ bool Fitted::is_heart() const {
 
 bool Fitted::is_first_look() const {
   constexpr int fewest_iterations = 12;
-  return settings.iterations < fewest_iterations &&
-         std::ssize(ending.history) > settings.iterations;
+  const auto iterations = std::ssize(ending.history) - 1;
+  const bool was_stopped = ending.verdict.reason.kind == fit::Reason::Kind::request;
+  return iterations < fewest_iterations && (was_stopped || iterations >= settings.iterations);
 }
 
 bool Fitted::has_too_few_points() const {

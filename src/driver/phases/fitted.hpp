@@ -26,7 +26,8 @@ struct Fitted {
   }
   double misfit() const { return Runner::misfit_of(ending.beats); }
   bool is_heart() const;
-  /// Whether a low limit of iterations has cut it off, so that slight signs in it mean nothing.
+  /// Whether a low limit of iterations or an early stop has cut it off, so that slight signs in it
+  /// mean nothing.
   bool is_first_look() const;
   /// Whether its regions and all else that it fits are more than its points.
   bool has_too_few_points() const;

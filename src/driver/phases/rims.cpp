@@ -148,6 +148,13 @@ std::vector<Edge> edges_of(const Grid& grid, const Values& walls) {
 
 }  // namespace
 
+Routine check_walls(const Fitted& fitted) {
+  if (!fitted.is_heart()) co_return;
+  Values walls;
+  co_await fitted.fit.add_up(counting_of_walls(fitted.problem.grid), walls);
+  fitted.fit.become(saves::DoubtingWalls{!edges_of(fitted.problem.grid, walls).empty()});
+}
+
 Routine check_rims(const Fitted& fitted) {
   const fit::Settings& settings = fitted.settings;
   if (!fitted.is_heart()) co_return;
@@ -171,7 +178,7 @@ Routine check_rims(const Fitted& fitted) {
     edge.add_beyond(edge.cells_in(rim_width) + edge.cells_in(further_in), mark_name, withdrawal);
     fitted.add_trust_only_in(mark_name, withdrawal);
   }
-  if (slowness < 2) co_return fitted.fit.become(saves::DoubtingWalls{!edges.empty()});
+  if (slowness < 2) co_return;
   co_await fitted.fit.settle(std::move(withdrawal));
   const fit::Stiffness stiffness =
       stiffness_of(settings, fitted.ending.history, fitted.ending.radius);

@@ -12,11 +12,11 @@ namespace adhex::driver {
 
 using Then = fit::Request::Then;
 
-Search::Search(Fit& fit, Start start, Bytes& saved)
-    : fit_(fit),
-      start_(std::move(start)),
-      saved_(saved),
-      optimiser_(fit::make_optimiser(fit.started_settings(start_), saved)) {
+Search::Search(Fit& fit, Start start, Bytes& saved, std::optional<int> own_limit)
+    : fit_(fit), start_(std::move(start)), saved_(saved), has_own_limit_(own_limit.has_value()) {
+  fit::Settings settings = fit.started_settings(start_);
+  settings.iterations = own_limit.value_or(settings.iterations);
+  optimiser_ = fit::make_optimiser(settings, saved);
   saved_ = optimiser_->state();
 }
 
@@ -39,7 +39,8 @@ Routine Search::step() {
   }
   if (accepted < iterations()) accept_screening();
   // Only here, before the next request is saved: that one's checkpoints are of no use to any other.
-  if (fit_.is_stopping && iterations() > 0 && optimiser_->ask().evaluates()) optimiser_->stop();
+  if (fit_.is_stopping && !has_own_limit_ && iterations() > 0 && optimiser_->ask().evaluates())
+    optimiser_->stop();
   saved_ = optimiser_->state();
   has_ended_ = optimiser_->ask().then == Then::done;
 }

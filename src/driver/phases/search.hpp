@@ -9,8 +9,8 @@ namespace adhex::driver {
 class Search {
  public:
   /// It goes on from the optimiser's `saved` state, or begins if that is empty. It keeps that state
-  /// up to date.
-  Search(Fit& fit, Start start, Bytes& saved);
+  /// up to date. With `own_limit` it takes so many iterations, even in a fit that is stopping.
+  Search(Fit& fit, Start start, Bytes& saved, std::optional<int> own_limit = {});
   Search(const Search&) = delete;
   Search& operator=(const Search&) = delete;
   virtual ~Search() = default;
@@ -54,6 +54,7 @@ class Search {
   Start start_;
   Bytes& saved_;
   std::unique_ptr<fit::Optimiser> optimiser_;
+  bool has_own_limit_;
   bool has_ended_ = false;
 };
 

@@ -87,7 +87,7 @@ Routine measure_slowing(const Fitted& fitted, double& share) {
       ops.insert(ops.end(),
                  {fit::Copy{unknown.targets.front(), sharp_name},
                   fit::Map{fit::Map::log_size, sharp_name}, fit::Copy{sharp_name, lead_name}});
-      add_all(blurring(lead_name, slowing.width, fitted.problem.grid), ops);
+      add_blur(lead_name, slowing.width, ops);
       ops.insert(ops.end(), {fit::Combine{sharp_name, {{sign, lead_name}, {-sign, sharp_name}}},
                              fit::Pair{sharp_name, fit::Pair::product, sharp_name, leads_name},
                              fit::SumRegions{leads_name}, fit::SumRegions{sharp_name}});
@@ -100,7 +100,7 @@ Routine measure_slowing(const Fitted& fitted, double& share) {
 
 Routine distrust_near_leads(const Fitted& fitted) {
   Ops ops{fit::Copy{leads_name, lead_name}};
-  add_all(blurring(lead_name, doubted_width, fitted.problem.grid), ops);
+  add_blur(lead_name, doubted_width, ops);
   ops.insert(ops.end(), {fit::SumRegions{leads_name}, fit::SumRegions{leads_name, 0, lead_name}});
   Values sums;
   co_await fitted.fit.add_up(std::exchange(ops, {}), sums);
@@ -118,7 +118,7 @@ void add_slowness_along(const Grid& grid, int beat, int axis, const std::string&
   const std::string slowness = into + ".slowness";
   const std::string before = into + ".before";  // In the cells that are not at the wall.
   ops.emplace_back(fit::TakeSlopes{model::activation_name(beat), axis, slowness});
-  add_all(blurring(slowness, approach_width, grid), ops);
+  add_blur(slowness, approach_width, ops);
   for (const int side : {-1, 1}) {
     ops.insert(ops.end(), {fit::Combine{before, {}, 1}, sweep::Look{before, before, axis, side},
                            fit::Pair{before, fit::Pair::product, before, slowness},
@@ -127,8 +127,8 @@ void add_slowness_along(const Grid& grid, int beat, int axis, const std::string&
   ops.emplace_back(fit::Drop{{slowness, before}});
 }
 
-void turn_slowness_to_lead(const Grid& grid, double width, const std::string& name, Ops& ops) {
-  add_all(blurring(name, width, grid), ops);
+void turn_slowness_to_lead(double width, const std::string& name, Ops& ops) {
+  add_blur(name, width, ops);
   ops.insert(ops.end(), {fit::Map{fit::Map::root, name}, fit::Map{fit::Map::square, name}});
 }
 
@@ -174,7 +174,7 @@ class DoubtingWalls : public FitPhase {
   Saving saving() const override { return if_room(Saving::if_idle); }
 
  private:
-  static constexpr int number = 0;  ///< That of check_rims() among the checks.
+  static constexpr int number = 1;  ///< That of check_walls() among the checks.
   static constexpr int steps_of_beat = 4;
 
   int last_step() const { return steps_of_beat * static_cast<int>(timed_.size()); }
@@ -191,12 +191,11 @@ class DoubtingWalls : public FitPhase {
 };
 
 Routine DoubtingWalls::regress(Recording of) {
-  const Grid& grid = fit_.problem.grid;
   Ops ops;
-  turn_slowness_to_lead(grid, lead_width, lead_name, ops);
+  turn_slowness_to_lead(lead_width, lead_name, ops);
   ops.insert(ops.end(), {fit::Combine{leads_name, {{1, leads_name}, {1, lead_name}}},
                          fit::Copy{lead_name, sharp_name}});
-  add_all(blurring(sharp_name, approach_width, grid), ops);
+  add_blur(sharp_name, approach_width, ops);
   sweep::Weigh weigh = fitted_.weighing(of, weighed_name);
   ops.insert(ops.end(),
              {fit::Combine{sharp_name, {{1, lead_name}, {-1, sharp_name}}}, weigh,
@@ -221,8 +220,8 @@ Routine DoubtingWalls::conclude() {
   const bool found = regression_.shows_the_lead() && (has_edges || slowing > harmless_slowing);
   if (found) co_await distrust_near_leads(fitted_);
   fitted_.ending.may_be_window =
-      !found && has_edges && regression_.is_blind() && !fitted_.ending.history.empty();
-  if (found) {
+      !found && has_edges && regression_.is_blind() && fitted_.ending.history.size() > 1;
+  if (found && !fitted_.ending.verdict.has(Concern::rim)) {
     fitted_.ending.verdict.fail(Concern::rim,
                                 "The recorded fronts don't speed up before the tissue's edge as "
                                 "the simulated ones do, so the rim has no trust. " +
@@ -235,11 +234,9 @@ Routine DoubtingWalls::conclude() {
 
 }  // namespace
 
-fit::AnyOps blurring(const std::string& name, double width, const Grid& grid) {
-  fit::AnyOps ops{fit::Copy{name, fit::solution_name}};
-  fit::add_blur(width, grid, ops);
-  ops.insert(ops.end(), {fit::Copy{fit::solution_name, name}, fit::drop_smoother()});
-  return ops;
+void add_blur(const std::string& name, double width, Ops& ops) {
+  ops.insert(ops.end(), {fit::Copy{name, fit::solution_name}, fit::Blur{width},
+                         fit::Copy{fit::solution_name, name}, fit::drop_smoother()});
 }
 
 double noise_of_sums(const BeatOutcome& beat) {
@@ -255,7 +252,7 @@ void add_lead_of_walls(const Grid& grid, int beat, double width, const std::stri
                        Ops& ops) {
   ops.emplace_back(fit::Combine{into});
   for (int axis = 0; axis < 3; ++axis) add_slowness_along(grid, beat, axis, into, ops);
-  turn_slowness_to_lead(grid, width, into, ops);
+  turn_slowness_to_lead(width, into, ops);
 }
 
 PhasePointer make_phase(Fit& fit, saves::DoubtingWalls& saved) {

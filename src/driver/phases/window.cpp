@@ -4,7 +4,8 @@
 // search has the walls' lead taken off the recorded times.
 //
 // A fit is at a minimum. So its residuals' product with the lead is the slope of the best loss from
-// walls towards a window, and bounds what the search could gain. Most sound fits need none.
+// walls towards a window, and bounds what the search could gain. It is left out only if that bound
+// already rules the window out. A first look is at no minimum, and so has no such bound.
 //
 // Unless the recordings rule the window out, the fit is trusted only where the two agree.
 #include <cmath>
@@ -25,12 +26,11 @@ using fit::Map;
 
 /// ms: what a front gains at a wall. It gains that over the way that it covers in as long.
 constexpr double lead_at_wall = 1.25;
-/// These three are as a preference_for(). A window that could gain less than the first is not
-/// tried.
-constexpr double least_promise = 1;
+/// These two are as a preference_for().
 constexpr double ruled_out = -9;
 constexpr double preferred = 9;
-constexpr double most_apart = 1.07;
+/// Where a front grazes a wall, the trial finds only half of the true difference.
+constexpr double most_apart = 1.05;
 /// The lead is known only roughly. So a cell counts as differing if this share around it does.
 constexpr double near_share = 0.25;
 
@@ -70,7 +70,7 @@ Routine find_lead(const Fitted& fitted, int beat, Ops& ops) {
   const double usual = sums[0] / sums[2];
   const double width = lead_at_wall / usual;
   add_lead_of_walls(grid, beat, width, gained_name, ops);
-  add_all(blurring(slowness_name, approach_width, grid), ops);
+  add_blur(slowness_name, approach_width, ops);
   constexpr double least_share = 0.1;  // Some tissue has no front.
   ops.insert(ops.end(),
              {Combine{slowness_name, {{1 - least_share, slowness_name}}, least_share * usual},
@@ -106,10 +106,16 @@ void drop_shifted_times(const Fitted& fitted) {
     fitted.fit.ops.emplace_back(fit::Drop{{name}});
 }
 
+/// A first look's rival gets as far as it did, so that a stopped one has the bits of a shorter one.
+std::optional<int> limit_of(const Fitted& fitted) {
+  if (!fitted.is_first_look()) return std::nullopt;
+  return static_cast<int>(fitted.ending.history.size()) - 1;
+}
+
 class TryingWindow : public FitPhase {
  public:
   TryingWindow(Fit& fit, saves::TryingWindow& saved)
-      : FitPhase(fit), search_(fit, fitted_.start(), saved.optimiser) {}
+      : FitPhase(fit), search_(fit, fitted_.start(), saved.optimiser, limit_of(fitted_)) {}
 
   Routine run() override {
     co_await search_.step();
@@ -158,7 +164,7 @@ Routine TryingWindow::judge() {
     const std::string& field = unknown.targets.front();
     add_differing(field, {1, field}, most_apart, scratch_name, ops);
   }
-  add_all(blurring(scratch_name, approach_width, fit_.problem.grid), ops);
+  add_blur(scratch_name, approach_width, ops);
   ops.insert(ops.end(), {Combine{scratch_name, {{1, scratch_name}}, -near_share},
                          Map{Map::positive, scratch_name}});
   if (fit_.settings.regions > 0) {
@@ -172,6 +178,14 @@ Routine TryingWindow::judge() {
   co_await fit_.add_up(std::move(ops), sums);
   if (sums[0] == 0) co_return;
   const double percent = std::ceil(100 * sums[0] / sums[1]);
+  if (verdict.has(Concern::rim)) {
+    co_return verdict.remark(
+        Concern::rim,
+        fmt::format(
+            "The {}% of the cells that would differ if the tissue went on beyond its edge have "
+            "no trust.",
+            percent));
+  }
   const saves::Ending& ending = fitted_.ending;
   const std::string cure = cure_of_rim(stiffness_of(fit_.settings, ending.history, ending.radius));
   if (preference > preferred) {
@@ -192,13 +206,13 @@ Routine TryingWindow::judge() {
 
 Routine end_checks(Fit& fit) {
   const Fitted fitted(fit);
-  if (fitted.ending.may_be_window && !fitted.is_first_look()) {
+  if (fitted.ending.may_be_window) {
     Ops ops{fit::SumRegions{fit::trust_name}};
     Values trusted;
     co_await fit.add_up(std::move(ops), trusted);
     double promise = 0;
     if (trusted.front() > 0) co_await take_leads_off(fitted, promise);
-    if (promise > least_promise) {
+    if (trusted.front() > 0 && (promise > ruled_out || fitted.is_first_look())) {
       put_checked_trust_by(fit, all_checks());
       co_return fit.become(saves::TryingWindow{});
     }

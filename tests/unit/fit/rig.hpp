@@ -1,10 +1,13 @@
 // Runs a fit over several blocks in one process, on any loss.
 #pragma once
 
+#include <deque>
 #include <functional>
 
+#include "fit/blur.hpp"
 #include "fit/optimiser.hpp"
 #include "fit/register_file.hpp"
+#include "fit/smoother.hpp"
 #include "support/random_grid.hpp"
 
 namespace adhex::fit {
@@ -47,6 +50,10 @@ class Rig {
   Values run(const std::vector<FieldOp>& ops) {
     Values values;
     for (const FieldOp& op : ops) {
+      if (const auto* known = std::get_if<Blur>(&op)) {
+        blur(*known);
+        continue;
+      }
       std::vector<ExactSum> total;
       Fields before;
       for (const std::string& name : reads_ghosts_of(op)) before[name] = gather(name);
@@ -94,6 +101,24 @@ class Rig {
       values.push_back(whole[grid_.global_index(cell)]);
     });
     return values;
+  }
+
+  void blur(const Blur& op) {
+    std::deque<Blurring> all;
+    for (auto& [cells, registers] : blocks_)
+      all.emplace_back(op, cells, registers.read(solution_name));
+    while (const std::size_t stale = all.front().stale().size()) {
+      for (std::size_t vector = 0; vector < stale; ++vector) {
+        for (std::size_t i = 0; auto& [cells, registers] : blocks_)
+          registers[solution_name] = cells.unpad(all[i++].stale()[vector]);
+        const Values whole = gather(solution_name);
+        for (std::size_t i = 0; const auto& [cells, registers] : blocks_)
+          all[i++].stale()[vector] = part(whole, cells, cells.padded());
+      }
+      for (Blurring& one : all) one.sweep();
+    }
+    for (std::size_t i = 0; Block & block : blocks_)
+      block.registers[solution_name] = all[i++].result();
   }
 
   Evaluated evaluate(const Settings& settings, const Loss& loss) {

@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "fit/objective.hpp"
-#include "fit/sweeps.hpp"
 #include "rig.hpp"
 
 namespace adhex::fit {
@@ -15,11 +14,9 @@ namespace {
 
 bool everywhere(Index /*cell*/) { return true; }
 
-Values blurred(Rig& rig, const Grid& grid, double width, const Values& values) {
-  std::vector<FieldOp> ops;
-  add_blur(width, neighbourhood(grid), ops);
+Values blurred(Rig& rig, double width, const Values& values) {
   rig.scatter(solution_name, values);
-  rig.run(ops);
+  rig.run({Blur{width}});
   return rig.gather(solution_name);
 }
 
@@ -43,8 +40,8 @@ TEST(Blur, IsItsOwnTransposeAndKnowsNoBlocks) {
     const double width = 1.5 * std::ranges::min(grid.spacing);
     const Values x = noise(grid, seed + 100);
     const Values y = noise(grid, seed + 200);
-    ASSERT_EQ(blurred(cut, grid, width, x), blurred(whole, grid, width, x));
-    ASSERT_NEAR(dot(blurred(cut, grid, width, x), y), dot(x, blurred(cut, grid, width, y)), 1e-11);
+    ASSERT_EQ(blurred(cut, width, x), blurred(whole, width, x));
+    ASSERT_NEAR(dot(blurred(cut, width, x), y), dot(x, blurred(cut, width, y)), 1e-11);
   }
 }
 
@@ -59,7 +56,7 @@ TEST(Blur, HasItsWidthInMillimetresOnAnySpacing) {
       line.push_back(cell[0] == side ? 0.5 : 0);
       square.push_back(std::pow(h * (cell[0] - side), 2));
     });
-    const Values spread = blurred(rig, grid, 3, line);
+    const Values spread = blurred(rig, 3, line);
     EXPECT_NEAR(std::accumulate(spread.begin(), spread.end(), 0.0), 1, 1e-9);
     EXPECT_NEAR(std::sqrt(dot(spread, square)), 3, 0.1);
   }
