@@ -184,6 +184,8 @@ Routine Evaluator::prepare(Request& request) {
   if (problem_.sleeps && !gauges && request.trial_tolerance)
     width_ = model::width_for_trials(problem_, *request.trial_tolerance);
   if (request.care != model::Care::least) width_.far = {};
+  if (gauges && request.care == model::Care::least)
+    width_.core = model::core_for(problem_, tissue_, width_);
   follows_paths_ = gauges && request.care && model::may_hide_paths(problem_, tissue_);
 }
 
@@ -253,7 +255,10 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
         static_cast<double>(bands[team].awake) / static_cast<double>(bands[team].all);
     state.outcome.ran_densely = state_.evaluation.dense.contains(now.first + team);
     state.passage = passages[team];
-    if (team < std::ssize(totals.bands)) state.passage.kinks = totals.bands[team].kinks;
+    if (team < std::ssize(totals.bands)) {
+      state.passage.kinks = totals.bands[team].kinks;
+      state.passage.leak = {totals.bands[team].leak.value(), totals.bands[team].peak_of_leak};
+    }
     state.misfit_as_before = screened[team].misfit_as_before;
     state.sites = std::move(screened[team].sites);
   }
@@ -275,6 +280,7 @@ Routine Evaluator::run_linearised_beat(bool reverse) {
   pass.beat = now.first;
   pass.dense = own.outcome.ran_densely;
   pass.width = linearised_->width;
+  pass.width.core.reset();  // The tangent has none.
   pass.width.set_far_from(own.passage.far_step);
   sweep::Totals totals;
   if (reverse) {

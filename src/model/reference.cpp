@@ -77,8 +77,9 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
   std::optional<reference::Sleep> sleep;
   const bool dense = care == Care::dense;
   if (!dense && problem.sleeps) sleep.emplace(problem, cells, inputs);
-  const BandWidth width =
-      sleep ? width_for(problem, tissue_sizes(problem, cells, inputs)) : BandWidth();
+  const TissueSizes tissue = sleep ? tissue_sizes(problem, cells, inputs) : TissueSizes();
+  BandWidth width = sleep ? width_for(problem, tissue) : BandWidth();
+  if (sleep && care == Care::least) width.core = core_for(problem, tissue, width);
   const auto looks = care == Care::least ? looks_at_residuals(problem, width) : std::vector<int>();
   ReferenceResult result;
   reference::Electrodes electrodes(problem, cells, inputs);
@@ -130,7 +131,7 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
                                    found.by_time, problem.dt,
                                    reach_of_kinks(problem, passage.is_far, passage.amplification));
       }
-      run.reverse(found);
+      passages[beat].leak = run.reverse(found);
       std::ranges::copy(simulation.source_gradient(), std::back_inserter(result.source_gradient));
     }
     result.loss += summary.misfit;

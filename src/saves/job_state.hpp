@@ -58,7 +58,7 @@ struct JobState {
   std::uint32_t dense_reruns = 0;
   /// The job's gradient was too small for its beats to sleep, and is being computed again.
   bool repeats_densely = false;
-  /// The job's gradient was too small for the band's far edges, and is being computed again.
+  /// The job's gradient was too small for the band's core or far edges, and is computed again.
   bool repeats_wider = false;
   std::uint32_t other_reruns = 0;  ///< As in the Outcome.
   ADHEX_FIELDS(evaluations, receipt, evaluation, earlier_effort, segments, depth,

@@ -38,8 +38,8 @@ void AdjointGrain::set_scale(double scale) {
   exponent_ = std::isnormal(grain) ? std::optional(std::ilogb(grain)) : std::nullopt;
 }
 
-AdjointGrain::Weights AdjointGrain::weigh(const halo::Payload& state, const RouteOf& route_of,
-                                          const Values* departures) const {
+AdjointGrain::Weights AdjointGrain::weigh(const halo::Payload& state, const halo::Selection& core,
+                                          const RouteOf& route_of, const Values* departures) const {
   thread_local std::vector<double> of_voltage;  // By tile.
   of_voltage.resize(std::max(of_voltage.size(), state.tiles.mask->lives.size()));
   Weights weights;
@@ -47,6 +47,7 @@ AdjointGrain::Weights AdjointGrain::weigh(const halo::Payload& state, const Rout
     if (departures->empty()) return weights;
     weights.reserve(departures->size() + 1);
   }
+  std::size_t parts = 0;
   for (std::size_t field = 0; field < state.arrays.size(); ++field) {
     const halo::Array& array = state.arrays[field];
     const halo::Route& route = route_of(array);
@@ -55,9 +56,11 @@ AdjointGrain::Weights AdjointGrain::weigh(const halo::Payload& state, const Rout
     const double response = least_response * std::abs(initial) / voltage_range;
     for (const halo::Route::Runs& part : route.parts()) {
       if (!state.tiles.has(part.tile)) continue;
+      ++parts;
+      if (!core.has(part.tile)) continue;
       const double least =
           field == 0 ? least_departure * voltage_range : response * of_voltage[part.tile];
-      const double departure = departures != nullptr ? departures->at(weights.size())
+      const double departure = departures != nullptr ? departures->at(parts - 1)
                                                      : array.field.departure(route, part, initial);
       const double weight = std::max(departure, least);
       if (field == 0) of_voltage[part.tile] = weight;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "halo/route.hpp"
+#include "model/band/leak.hpp"
 #include "model/band/rule.hpp"
 #include "model/stepper.hpp"
 
@@ -24,16 +25,23 @@ class Band {
   halo::Selection awake_at(int step) const {
     return halo::Selection::awake(mask_, band::period_of(step));
   }
+  /// Those of them that the reverse pass takes.
+  halo::Selection core_at(int step) const {
+    return halo::Selection::awake(core_, band::period_of(step));
+  }
   /// The tiles whose state before `step` was computed, and is used.
   halo::Selection carried_to(int step) const {
     return {mask_, step == 0 ? -1 : band::period_of(step - 1), band::period_of(step)};
   }
-  /// Those that are awake at any of the steps [first, end).
-  halo::Selection awake_in(int first, int end) const {
-    return {mask_, band::period_of(end - 1), band::period_of(first)};
+  /// Those that the reverse pass takes at any of the steps [first, end).
+  halo::Selection core_in(int first, int end) const {
+    return {core_, band::period_of(end - 1), band::period_of(first)};
   }
   /// The simulated, owned cells that `step` computes.
-  std::uint64_t awake_cells(int step) const;
+  std::uint64_t awake_cells(int step) const { return cells_of(mask_, step); }
+  std::uint64_t core_cells(int step) const { return cells_of(core_, step); }
+  /// What the core's edges lose of the adjoint, once `step` has been reversed: see core.hpp.
+  model::Leak leak_at(int step, const halo::Route& owned) const;
 
   /// Before each round's exchange in any forward pass, and in a first sweep also observe().
   void wake(int step);
@@ -64,6 +72,7 @@ class Band {
     std::uint64_t cells;
   };
 
+  std::uint64_t cells_of(const band::Mask* mask, int step) const;
   /// For tests: NaN in every ghost and every sleeper, none of which a round may use as it is.
   void poison(int step);
   void note(std::span<const model::Sample> samples);
@@ -73,7 +82,8 @@ class Band {
   model::Stepper& stepper_;
   std::optional<model::BandRule> rule_;
   const band::Mask* mask_ = nullptr;
-  std::vector<Tile> tiles_;  ///< The owned ones that have tissue.
+  const band::Mask* core_ = nullptr;  ///< The mask itself, if the beat's width has no core.
+  std::vector<Tile> tiles_;           ///< The owned ones that have tissue.
   model::Guarded guarded_tiles_{"tiles"};
   std::size_t noted_ = 0;  ///< How many samples the rule has had.
 };

@@ -32,4 +32,16 @@ model::Guarded BeatData::guarded_gradient() const {
   return guarded;
 }
 
+void BeatData::add_leak(const model::Leak& more) {
+  leak_parity ^= guarded_leak().actual_parity();
+  leak.add(more);
+  leak_parity ^= guarded_leak().actual_parity();
+}
+
+model::Guarded BeatData::guarded_leak() const {
+  model::Guarded guarded{"totals", leak_parity};
+  guarded.add(std::span(&leak, 1));
+  return guarded;
+}
+
 }  // namespace adhex::sweep

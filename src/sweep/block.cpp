@@ -420,6 +420,10 @@ Routine Block::run(const Reverse& op) {
   if (has_sources(*problem_))
     put(model::gradient_name(model::sources_name), stepper_->source_gradient(), adds);
   earlier.check();
+  if (passes_->leak().sum == 0) co_return;
+  totals_.bands.resize(context_.team.number + 1);
+  totals_.bands.back().leak = ExactSum(passes_->leak().sum);
+  totals_.bands.back().peak_of_leak = passes_->leak().peak;
 }
 
 // A coarse block is made anew in each epoch, so its exchanges are checked but not counted.

@@ -22,7 +22,7 @@ std::vector<model::Guarded> Guard::arrays() const {
     all.push_back(beat_.guarded_tangents());
   } else if (pass_ == halo::Pass::reverse) {
     std::ranges::move(stepper_.guarded_in_reverse(), std::back_inserter(all));
-    all.insert(all.end(), {beat_.guarded_seeds(), beat_.guarded_gradient()});
+    all.insert(all.end(), {beat_.guarded_seeds(), beat_.guarded_gradient(), beat_.guarded_leak()});
   }
   return all;
 }

@@ -448,9 +448,11 @@ struct BandTotals {
   model::Risk risk = 0;          ///< The sum of model::BandRule::risk().
   int far_step = 0;              ///< As in its model::BandWidth.
   bool lacks_midpoints = false;  ///< Some block has not kept them.
-  model::Kinks kinks;            ///< A Reverse gives these, and nothing else.
+  model::Kinks kinks;            ///< A Reverse gives these and the leak, and nothing else.
+  ExactSum leak;                 ///< This and the next are those of a model::Leak.
+  double peak_of_leak = 0;
   ADHEX_FIELDS(awake, all, failures, shares, blown_up, conductivity, resistivity, amplification,
-               risk, far_step, lacks_midpoints, kinks)
+               risk, far_step, lacks_midpoints, kinks, leak, peak_of_leak)
 
   void add(const BandTotals& other) {
     awake += other.awake;
@@ -464,6 +466,8 @@ struct BandTotals {
     risk += other.risk;
     far_step = std::max(far_step, other.far_step);
     kinks.add(other.kinks);
+    leak.add(other.leak);
+    peak_of_leak = std::max(peak_of_leak, other.peak_of_leak);
     shares.insert(other.shares.begin(), other.shares.end());
   }
 };

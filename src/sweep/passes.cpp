@@ -52,7 +52,9 @@ void Passes::count(Pass pass, int round) {
   ADHEX_CHECK(pass == Pass::forward ? round >= op_.from.tick
                                     : round < 2 * problem_.rounds() - op_.from.tick);
   const model::Round steps = steps_of(round);
-  context_.spent.cell_steps += band_.awake_cells(steps.first_step) * steps.steps;
+  const int step = steps.first_step;
+  context_.spent.cell_steps +=
+      (pass == Pass::reverse ? band_.core_cells(step) : band_.awake_cells(step)) * steps.steps;
   if (op_.coarse) return;
   context_.spent.dense_cell_steps += cells_.owned_count() * steps.steps;
   if (const auto& observe = round_observer()) {
@@ -255,8 +257,8 @@ bool Passes::weighs() const {
          model::may_round_adjoint(problem_, problem_.beats[op_.beat]);
 }
 
-halo::Payload Passes::awake_part(model::Vector vector, int round) {
-  halo::Payload payload{.tiles = band_.awake_at(steps_of(round).first_step)};
+halo::Payload Passes::core_part(model::Vector vector, int round) {
+  halo::Payload payload{.tiles = band_.core_at(steps_of(round).first_step)};
   stepper_.state().append_to(payload, vector);
   return payload;
 }
@@ -323,8 +325,8 @@ void Passes::advance(std::vector<Sample>* samples) {
   const auto taped = action_->kind == Kind::record ? model::Taped::yes : model::Taped::no;
   if (round % schedule::fold_rounds == 0 && round > 0 && weighs()) {
     context_.timed(&Spent::saving, [&] {
-      fold_weights_[round] =
-          ghosts_.grain().weigh(awake_part(model::Vector::state, round), owned_route());
+      const halo::Payload state = core_part(model::Vector::state, round);
+      fold_weights_[round] = ghosts_.grain().weigh(state, state.tiles, owned_route());
     });
   }
   context_.timed(samples != nullptr ? &Spent::computing : &Spent::recomputing, [&] {

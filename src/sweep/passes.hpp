@@ -43,6 +43,8 @@ class Passes {
   /// Of the last forward().
   BandTotals band_totals(BlockId block) const;
   const std::map<std::string, Digest>& digests_of_frames() const { return movie_.digests(); }
+  /// Of the last reverse(): see Band::leak_at().
+  const model::Leak& leak() const { return beat_.leak; }
   BeatEnds& ends() { return ends_; }
   int beat() const { return op_.beat; }
   const std::vector<model::Sample>& samples() const { return beat_.samples; }
@@ -85,8 +87,8 @@ class Passes {
   Routine recompute();
   /// Whether the state of the next round of `action_` is needed to round its adjoint.
   bool weighs() const;
-  /// A vector's owned cells in the tiles that are awake in `round`.
-  halo::Payload awake_part(model::Vector vector, int round);
+  /// A vector's owned cells in the tiles that the reverse pass takes in `round`.
+  halo::Payload core_part(model::Vector vector, int round);
   AdjointGrain::RouteOf owned_route() const;
   /// Ends the scatter-add of `round`, and after a fold rounds the adjoint that a save would hold.
   Routine finish_reversal(int round);
@@ -116,6 +118,7 @@ class Passes {
   Midpoints midpoints_;
   std::deque<Recorded> recorded_;  ///< The first is being reversed.
   int seeded_from_ = 0;            ///< The first round whose seeds have been made.
+  int measured_from_ = 0;          ///< The first round whose leak has been added.
   int taped_rounds_ = 0;
   int advanced_rounds_ = 0;  ///< Without the tape, on the way to the next segment to record.
   bool stores_in_reverse_ = false;

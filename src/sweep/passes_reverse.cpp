@@ -12,10 +12,15 @@ using Kind = schedule::Action::Kind;
 
 Routine Passes::finish_reversal(int round) {
   co_await ghosts_.finish(Pass::reverse);
+  if (round < std::exchange(measured_from_, round)) {
+    context_.timed(&Spent::computing, [&] {
+      beat_.add_leak(band_.leak_at(round * problem_.round_steps, snapshots_.route()));
+    });
+  }
   const auto weights = fold_weights_.extract(round);
   if (!weights) co_return;
   context_.timed(&Spent::saving, [&] {
-    ghosts_.grain().round(awake_part(model::Vector::adjoint, round), owned_route(),
+    ghosts_.grain().round(core_part(model::Vector::adjoint, round), owned_route(),
                           weights.mapped());
   });
 }
@@ -117,6 +122,9 @@ Routine Passes::reverse(const Seeder& seeder, std::span<const double> final_pull
   stepper_.start_adjoint();
   ends_.start_adjoint(final_pull);
   const int end = std::min(problem_.rounds(), 2 * problem_.rounds() - op_.from.tick);
+  measured_from_ = end;
+  beat_.leak = {};
+  beat_.leak_parity = 0;
   seed_rounds_to(end - 1, seeder);
   guard_.begin(Pass::reverse);
   if (op_.from.tick > problem_.rounds()) co_await saver_.restore_adjoint();

@@ -45,7 +45,8 @@ struct AdjointPiece {
   Bytes accumulators;               ///< Empty if a fold has just left them 0.
   std::uint64_t gradient_hash = 0;  ///< Of all tiles.
   Bytes source_sums;
-  ADHEX_FIELDS(numerics, ledger, adjoint, gradient, accumulators, gradient_hash, source_sums)
+  model::Leak leak;
+  ADHEX_FIELDS(numerics, ledger, adjoint, gradient, accumulators, gradient_hash, source_sums, leak)
 };
 
 /// A piece that can't be decoded is no fault of the job's, which can compute it again.
@@ -180,7 +181,8 @@ Bytes Saver::samples_piece(const halo::Ledger& ledger) {
 }
 
 Bytes Saver::adjoint_piece(int round) {
-  AdjointPiece piece{.ledger = ledger_, .adjoint = snapshots_.read_adjoint(round)};
+  AdjointPiece piece{
+      .ledger = ledger_, .adjoint = snapshots_.read_adjoint(round), .leak = beat_.leak};
   piece.gradient = gradient_parts_.read(beat_.gradient, round);
   piece.gradient_hash = GradientParts::hash(beat_.gradient);
   const std::span<const double> sums = stepper_.source_sums();
@@ -272,6 +274,7 @@ Routine Saver::restore_adjoint() {
   if (!planted("restore-forgets-ledger")) ledger_ = piece.ledger;
   const int round = 2 * rounds - op_.from.tick;
   snapshots_.write_adjoint(round, piece.adjoint);
+  beat_.add_leak(piece.leak);
   std::vector<GradientParts::Change> chain(ends.size());
   for (std::size_t i = 0; i < ends.size(); ++i)
     reading(request.names[i], [&] { chain[i] = decode<GradientParts::Change>(request.pieces[i]); });

@@ -287,6 +287,27 @@ TEST(Band, ASmallGradientIsComputedAgainDenselyThoughNodesCrash) {
   }
 }
 
+// The leak is summed over the reverse pass, so each save there must hold its part.
+TEST(Band, ACoreThatLosesTooMuchIsGivenUpThoughNodesCrash) {
+  Rig usual(cut(bar({5, 2, 1})), 2);
+  usual.run();
+  ASSERT_TRUE(usual.outcome);
+  EXPECT_EQ(usual.outcome->other_reruns, 0U);
+  const PlantBug plant("core-is-narrow");
+  const Outcome first = outcome_of(bar({5, 2, 1}));
+  EXPECT_EQ(first.other_reruns, 1U);
+  EXPECT_EQ(first.dense_reruns, 0U);
+  Rig rig(cut(bar({5, 2, 1})), 4);
+  for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
+    rig.assign();
+    rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
+  }
+  ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
+  EXPECT_EQ(rig.outcome->digest, first.digest);
+  EXPECT_EQ(rig.outcome->receipt, first.receipt);
+  EXPECT_LT(relative_error(rig.output("grad_sigma_l"), usual.output("grad_sigma_l")), 1e-12);
+}
+
 /// Its parameter is the ms from which the beats seem far from a fit.
 class FarBeats : public ::testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Band, FarBeats, ::testing::Values(1, 23));

@@ -11,6 +11,7 @@
 
 #include "base/exact_sum.hpp"
 #include "model/band/kinks.hpp"
+#include "model/band/leak.hpp"
 #include "model/band/paths.hpp"
 #include "model/equation.hpp"
 #include "model/problem.hpp"
@@ -68,8 +69,9 @@ struct Passage {
   int far_step = 0;             ///< and so is this.
   bool has_dense_bits = false;  ///< See equal_bits.hpp. Any beat that slept has it.
   Kinks kinks;                  ///< Any beat has them, once its reverse pass has ended.
+  Leak leak;                    ///< Likewise, if it had a core.
   ADHEX_FIELDS(delays, squared_delays, largest_delay, latest, squared_weights, twin_weights,
-               residual, pull, paths, amplification, is_far, kinks, has_dense_bits, far_step)
+               residual, pull, paths, amplification, is_far, kinks, has_dense_bits, far_step, leak)
 };
 
 /// From all blocks' sums. `shift` is added to each residual.

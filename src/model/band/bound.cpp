@@ -29,6 +29,9 @@ constexpr double share_of_adjoint = 1.0 / 32;
 // A drift is known at its worst, and is no random number. It needs less of a margin.
 constexpr double drift_in_sum = 0.6;
 constexpr double drift_in_peak = 0.6;
+// A leak is measured in each run: see journal/band-core.md.
+constexpr double leak_in_sum = 10;
+constexpr double leak_in_peak = 3;
 
 double squared(double x) { return x * x; }
 
@@ -59,19 +62,25 @@ double cells_behind(const Problem& problem, const Gauges& gauges, double travel)
   return std::max(cells, 1.0);
 }
 
+/// Their weighed sum and peak, if they have been gauged.
+std::optional<GradientSize> both_conductivities(const Gauges& gauges) {
+  const auto size_of = [&](const char* name) {
+    return gauges.gradients.contains(name) ? gauges.gradients.at(name) : gauges.second_conductivity;
+  };
+  const std::optional<GradientSize> along = size_of("sigma_l");
+  const std::optional<GradientSize> across = size_of("sigma_t");
+  if (!along || !across || !(along->weighed_sum + across->weighed_sum > 0)) return std::nullopt;
+  return GradientSize{.weighed_sum = along->weighed_sum + across->weighed_sum,
+                      .weighed_peak = std::max(along->weighed_peak, across->weighed_peak)};
+}
+
 /// The part of a front's delays that this array stands for. The fronts' directions decide that, and
 /// hardly the residual, so the gradient shows it.
 double part_of_delays(const Gauges& gauges, const std::string& array) {
   constexpr double least = 1.0 / 6;
-  const auto& all = gauges.gradients;
-  const auto size_of = [&](const char* name) {
-    return all.contains(name) ? all.at(name) : gauges.second_conductivity;
-  };
-  const std::optional<GradientSize> along = size_of("sigma_l");
-  const std::optional<GradientSize> across = size_of("sigma_t");
-  if (!along || !across || array == sources_name) return 1;
-  const double whole = along->weighed_sum + across->weighed_sum;
-  return whole > 0 ? std::clamp(all.at(array).weighed_sum / whole, least, 1.0) : 1;
+  const std::optional<GradientSize> whole = both_conductivities(gauges);
+  if (!whole || array == sources_name) return 1;
+  return std::clamp(gauges.gradients.at(array).weighed_sum / whole->weighed_sum, least, 1.0);
 }
 
 /// The relative error that the beat's times give to an array, through its residuals.
@@ -103,17 +112,22 @@ double peak_of(const Gauges& gauges, const std::string& array) {
 
 /// The relative error that the drift of a band's far edges gives to an array. It adds a smooth
 /// residual. The adjoint also drifts, by as much for every e-fold by which the voltage falls ahead
-/// of the front, since a front that came later would be further from the edge.
+/// of the front, since a front that came later would be further from the edge. A core's leak has
+/// measured that. What is left then is that each time's slopes change with its place in its step,
+/// which many points even out.
 double error_of_drift(const Problem& problem, const Gauges& gauges, const Passage& passage,
                       const std::string& array) {
   constexpr double folds_in_an_upstroke = 0.4;
+  constexpr double least_unevenness = 0.1;
   if (!passage.is_far) return 0;
+  const double uneven = std::sqrt(passage.squared_weights + passage.twin_weights);
+  const double unmeasured = passage.leak.sum > 0 ? std::clamp(uneven, least_unevenness, 1.0) : 1;
   const GradientSize& size = gauges.gradients.at(array);
   // A front that waits somewhere is as sensitive as if it had travelled for longer.
   const double sensitivity =
       passage.amplification * std::max(passage.paths.delays / (problem.steps * problem.dt), 1.0);
   const double lead = sensitivity * share_of_far_delay(problem, gauges.tissue) * far_delay *
-                      (upstroke_of(problem) + folds_in_an_upstroke * passage.residual);
+                      (upstroke_of(problem) + unmeasured * folds_in_an_upstroke * passage.residual);
   const double in_bins = part_of_delays(gauges, array) *
                          std::max(drift_in_sum * passage.delays / size.weighed_sum,
                                   drift_in_peak * passage.largest_delay / size.weighed_peak);
@@ -122,6 +136,23 @@ double error_of_drift(const Problem& problem, const Gauges& gauges, const Passag
           ? 0
           : drift_in_peak * passage.paths.largest_delay[kind_of(array)] / peak_of(gauges, array);
   return lead * std::max(in_bins, on_paths);
+}
+
+/// The relative error of an array, from what the reverse pass lost at the edges of a core. That is
+/// a share of the adjoint, so all arrays have about the conductivities' error.
+double error_of_leak(const Gauges& gauges, const Leak& leak, const std::string& array) {
+  if (leak.sum == 0) return 0;
+  const GradientSize& own = gauges.gradients.at(array);
+  const GradientSize whole = both_conductivities(gauges).value_or(own);
+  const double shared = std::max(leak_in_sum * leak.sum / whole.weighed_sum,
+                                 leak_in_peak * leak.peak / whole.weighed_peak);
+  // One that hardly matters has a little more, since its terms cancel.
+  const double faintness = std::max(whole.weighed_sum / own.weighed_sum, 1.0);
+  // The error may lie where the parameter is least, which the largest entry need not.
+  const double unweighed = gauges.tissue.contains(array)
+                               ? own.weighed_peak / (own.peak * gauges.tissue.at(array).least)
+                               : 1;
+  return shared * std::sqrt(std::sqrt(faintness)) * unweighed;
 }
 
 /// ms by which a band's edges may move a time, at the least tolerance.
@@ -289,8 +320,10 @@ double share_of_bound(const Problem& problem, const Gauges& gauges) {
     double slopes = 0;
     double drift = 0;
     double kinks = 0;
+    double leak = 0;
     for (const SleepingBeat& beat : gauges.beats) {
       slopes += last_bit * (beat.passage.amplification - 1);
+      leak += error_of_leak(gauges, beat.passage.leak, array);
       if (beat.passage.has_dense_bits) {
         slopes +=
             share_of_adjoint * error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
@@ -304,7 +337,7 @@ double share_of_bound(const Problem& problem, const Gauges& gauges) {
       kinks += error_of_kinks(problem, gauges, beat.passage.kinks, size);
     }
     const double error =
-        slack * (std::max(std::sqrt(squares), std::sqrt(hidden)) + slopes + drift) + kinks;
+        slack * (std::max(std::sqrt(squares), std::sqrt(hidden)) + slopes + drift) + kinks + leak;
     worst = std::isnan(error) ? INFINITY : std::max(worst, error);
   }
   return worst / dense_bound(problem, gauges.loss);
@@ -421,6 +454,7 @@ const Parameter* second_conductivity(const Problem& problem) {
 Care care_needed(const Problem& problem, Gauges gauges) {
   if (share_of_bound(problem, gauges) <= 1) return Care::least;
   for (SleepingBeat& beat : gauges.beats) {
+    beat.passage.leak = {};
     if (!beat.passage.is_far) continue;
     beat.passage.kinks.count = 0;  // The usual band's reach is shorter.
     beat.passage.has_dense_bits = gauges.aims_at_equal_bits;

@@ -119,7 +119,9 @@ struct Gauges {
 
 /// With which band a gradient is computed.
 enum class Care : std::uint8_t {
-  least,  ///< A beat that is far from a fit has the far edges: see width.hpp.
+  /// The reverse pass takes only the band's core, and a beat that is far from a fit has the far
+  /// edges: see width.hpp.
+  least,
   usual,
   dense,
 };

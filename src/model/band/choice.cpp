@@ -11,6 +11,7 @@
 #include "model/band/premises.hpp"
 #include "model/grain.hpp"
 #include "model/numbers/math.hpp"
+#include "model/sources.hpp"
 #include "model/tissue.hpp"
 
 namespace adhex::model {
@@ -37,6 +38,9 @@ constexpr double periods_to_wake = 1.5;
 /// The front edge's share of the drift. That edge costs more cells for each digit.
 constexpr double drift_ahead = 0.7;
 
+/// The share of a gradient that the front edge of a core is set to lose.
+constexpr double usual_leak = 1.2e-14;
+
 /// Of a plateau's height, in an upstroke. On a flatter one the upstroke's own tail counts.
 constexpr double least_descent = 1e-4;
 
@@ -45,13 +49,19 @@ double power_of(double base, double exponent) { return exp(exponent * log(base))
 /// By how much longer an e-fold takes, ahead of a front or behind it, in cells of this width.
 double slowing_of(double width) { return 1.01 + 0.1 * width * width; }
 
+double run_in_upstrokes(const Problem& problem) {
+  return std::max(problem.steps * problem.dt / upstroke_of(problem), usual_run);
+}
+
 /// The drift of a plane front along an axis, which has the most. Lengths are in those over which
 /// the voltage diffuses in an upstroke.
 class SteadyFront {
  public:
   SteadyFront(const Problem& problem, const CellBand& band, const Plateau& plateau,
               const CellWidths& cells)
-      : upstroke_(upstroke_of(problem)), speed_(band.speed.value()) {
+      : upstroke_(upstroke_of(problem)),
+        period_(band::period_steps * problem.dt),
+        speed_(band.speed.value()) {
     const LoneCell cell(problem);
     const double rest = cell.initial_state()[0];
     height_ = band.peak.value() - rest;
@@ -63,7 +73,8 @@ class SteadyFront {
     // The front moves on while a tile waits for the period in which it wakes.
     const double lag =
         periods_to_wake * band::period_steps * std::max(problem.dt - usual_step * upstroke_, 0.0);
-    at_full_height_ *= exp(exponent_ * falloff * speed_ * lag);
+    growth_ = falloff * speed_;
+    at_full_height_ *= exp(exponent_ * growth_ * lag);
 
     // A frozen tile no longer follows the plateau's slow descent, and the front outruns that.
     const std::size_t periods = plateau.voltage.size() / 2;
@@ -73,8 +84,8 @@ class SteadyFront {
     const double threshold = problem.parameters[threshold_parameter].uniform.value();
     const double earliness = std::max(0.5 - (threshold - rest) / height_, 0.0);
     const double coarseness = cells.coarsest * cells.coarsest;
-    at_no_wait_ = 8 * std::max(descent * upstroke_ / height_, least_descent) * exp(8 * earliness) /
-                  (1 + 2 * coarseness);
+    descent_ = std::max(descent * upstroke_ / height_, least_descent);
+    at_no_wait_ = 8 * descent_ * exp(8 * earliness) / (1 + 2 * coarseness);
     rate_ = speed_ * steepness(speed_, plateau.damping.back()) / slowing_of(cells.coarsest);
   }
 
@@ -84,10 +95,26 @@ class SteadyFront {
             folds / rate_};
   }
 
+  /// All but its edge behind. The front edge loses this share of the adjoint in an upstroke.
+  Core core(double leak) const {
+    constexpr double leak_at_full_height = 0.015;
+    // A tile's voltage is looked at once a period, and so has passed the floor by half of one.
+    const double floor =
+        power_of(leak / leak_at_full_height, 1 / exponent_) * exp(-growth_ * period_ / 2);
+    // What a tile's adjoint gains in one period, it gains in each while the front draws near.
+    return {.floor = height_ * floor,
+            .weight_ahead = growth_,
+            .weight_behind = descent_ * height_ / period_,
+            .upstroke = upstroke_};
+  }
+
  private:
   double upstroke_;
+  double period_;
   double speed_;
   double height_;
+  double growth_;   ///< The e-folds of the voltage ahead of it, in a ms.
+  double descent_;  ///< The share of its height that its plateau loses in an upstroke.
   // The front edge's drift is at_full_height_ * (floor / height_)^exponent_.
   double exponent_;
   double at_full_height_;
@@ -231,7 +258,7 @@ BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
   if (slack == 1 && !problem.rough) aim_at_equal_bits(problem, tissue, width);
   const std::optional<SteadyFront> front = steady_front(problem, cell_widths(problem, tissue));
   if (!front) return width;
-  const double run = std::max(problem.steps * problem.dt / upstroke_of(problem), usual_run);
+  const double run = run_in_upstrokes(problem);
   if (is_even(problem, tissue)) {
     if (width.resting_rim == 0) width.usual = front->edges(slack * unseen_delay / run);
     width.far = front->edges(slack * far_delay / run);
@@ -245,6 +272,27 @@ BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
                  .is_wary = true};
   }
   return width;
+}
+
+std::optional<Core> core_for(const Problem& problem, const TissueSizes& tissue,
+                             const BandWidth& width) {
+  // Beyond a denser scar the voltage stays under the floor, though its slope by the scar's doesn't.
+  constexpr double greatest_contrast = 300;
+  constexpr double folds_in_even_tissue = 16;
+  constexpr double folds_at_gaps = 18;  // A front may wait there for some ms, and be on time.
+  const double contrast = contrast_of(tissue);
+  // A source's slopes are not gauged against the conductivities'.
+  if (!width.usual.is_wary || has_sources(problem) || !(contrast <= greatest_contrast))
+    return std::nullopt;
+  const std::optional<SteadyFront> front = steady_front(problem, cell_widths(problem, tissue));
+  if (!front) return std::nullopt;
+  // A slope by a scar's conductivity is larger by the contrast, and so is its error.
+  Core core = front->core(usual_leak / contrast / run_in_upstrokes(problem));
+  const double folds = is_even(problem, tissue) ? folds_in_even_tissue : folds_at_gaps;
+  core.behind = {.wait = (folds + log(contrast) / 2) * width.pace.fold_time,
+                 .lengths = 1 + log(contrast) / band_of(problem).value().lengths};
+  if (planted("core-is-narrow")) core.floor *= 1e6;
+  return core;
 }
 
 std::vector<int> looks_at_residuals(const Problem& problem, const BandWidth& width) {

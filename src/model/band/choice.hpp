@@ -14,6 +14,10 @@ namespace adhex::model {
 /// For a problem that sleeps, whose results must keep its tolerance.
 BandWidth width_for(const Problem& problem, const TissueSizes& tissue);
 
+/// For a gradient in that band, if its reverse pass may leave out more.
+std::optional<Core> core_for(const Problem& problem, const TissueSizes& tissue,
+                             const BandWidth& width);
+
 /// Its BandWidth::horizon, if the run is long enough to need one and may have it.
 std::optional<double> horizon_of(const Problem& problem);
 

@@ -14,8 +14,11 @@ namespace {
 
 /// With no more e-folds of screening, one crossing is likely to meet a flip.
 constexpr double folds_to_a_flip = 28.5;
-/// So many more if it is late. Fronts that waited at a gap met flips that much sooner.
+/// So many more if its front has stalled. Fronts that waited at a gap met flips that much sooner.
 constexpr double folds_at_a_stall = 7;
+/// The e-folds of the tail by which such a front is late. One that only turns across the fibres is
+/// late by one or two, and counts in proportion.
+constexpr double folds_of_a_stall = 4;
 /// More of them, so that all crossings that are on time run a tenth of the bearable risk.
 constexpr double spare_folds = 9.2;
 /// Of the tail. They screen a front that stalls as well as the declared lengths do.
@@ -89,8 +92,9 @@ Risk Screen::risk(const BandWidth& width, double late, bool is_slow) const {
   const double wait = width.usual.wait;
   if (late + coarse_share * wait > coarse_until_) return certain_risk;
   if (is_slow) return 0;
-  const double chance =
-      exp(std::min(folds_to_a_flip + folds_at_a_stall - screening(width.pace, wait, late), 0.0));
+  const double stalled = std::min(late / (folds_of_a_stall * width.pace.fold_time), 1.0);
+  const double needed = folds_to_a_flip + stalled * folds_at_a_stall;
+  const double chance = exp(std::min(needed - screening(width.pace, wait, late), 0.0));
   return static_cast<Risk>(std::ceil(chance * certain_risk));
 }
 

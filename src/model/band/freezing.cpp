@@ -151,8 +151,7 @@ double Freezing::time_between(int first, int last) const {
   return (last - first) * (band::period_steps * problem_.dt);
 }
 
-bool Freezing::is_screened(int gap, double waited, int period) const {
-  const Edges& edges = width_.edges_at(period * band::period_steps);
+bool Freezing::is_screened(int gap, double waited, const Edges& edges) const {
   const double lengths =
       edges.lengths * width_.lengths * band_.lengths + (band_.least_speed ? depth_lag : 0);
   return waited >= width_.wait * band_.wait &&
@@ -162,8 +161,14 @@ bool Freezing::is_screened(int gap, double waited, int period) const {
 bool Freezing::may_freeze(Index at, const TileRecord& tile, int gap, int period,
                           const Departure& departure) const {
   if (planted("tile-freezes-early")) return true;
-  return is_screened(gap, time_between(tile.busy_until, period), period) && damping(tile) > 0 &&
+  const Edges& edges = width_.edges_at(period * band::period_steps);
+  return is_screened(gap, time_between(tile.busy_until, period), edges) && damping(tile) > 0 &&
          tile.warned == band::never && is_above(least_on_plateau(tile, period), at, departure);
+}
+
+bool Freezing::may_leave_core(const TileRecord& tile, int gap, int period) const {
+  return width_.core && damping(tile) > 0 &&
+         is_screened(gap, time_between(tile.busy_until, period), width_.core->behind);
 }
 
 /// Whether all its voltages are, and none has blown up.
@@ -224,11 +229,14 @@ bool Freezing::decide(int period, const Departure& departure, TileTable& tiles) 
       merge_into(thicknesses_parity_, fingerprint(*thickness));
     }
     const auto [gap, depth] = relaxed(&tile, strides, *thickness);
+    band::Life& core = tiles.core[at];
+    if (core.awake(period) && may_leave_core(tile, gap, period)) core.freezes = period + 1;
     bool holds = true;
     if (!life.awake(period)) {
       holds = is_outrun(gap, damping(tile) * thickness->discount, life.freezes, period);
     } else if (may_freeze(at, tile, gap, period, departure)) {
       life.freezes = period + 1;
+      if (core.awake(period)) core.freezes = period + 1;
       if (!band_.least_speed) return Verdict{deepest, true};  // Nothing spreads through it.
     } else if (period % look_interval == 0 && damping(tile) > 0 &&
                period - tile.first_crossing <= greatest_age(tile) && tile.warned == band::never) {

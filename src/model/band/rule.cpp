@@ -7,6 +7,7 @@
 #include "base/fingerprint.hpp"
 #include "base/planted.hpp"
 #include "model/band/bound.hpp"
+#include "model/band/core.hpp"
 #include "model/band/freezing.hpp"
 #include "model/band/lingering.hpp"
 #include "model/band/lone_cell.hpp"
@@ -31,15 +32,16 @@ struct News {
   Phase phase;
   Octants stirred;
   bool warned;
+  bool in_core;
   int depth;
 
   Signal packed() const {
     return static_cast<Signal>(phase) | (warned ? 4U : 0U) | stirred << 3 |
-           static_cast<Signal>(depth) << 11;
+           (in_core ? 1U << 11 : 0U) | static_cast<Signal>(depth) << 12;
   }
   static News of(Signal signal) {
     return {static_cast<Phase>(signal & 3), signal >> 3 & all_octants, (signal & 4) != 0,
-            static_cast<int>(signal >> 11)};
+            (signal >> 11 & 1) != 0, static_cast<int>(signal >> 12)};
   }
 };
 
@@ -56,6 +58,10 @@ bool take_news(const News& news, Index at, int period, TileTable& tiles) {
   if (!can_follow(news, tiles[at], before, period)) return false;
   if (before == Phase::asleep && news.phase == Phase::awake) life.wakes = period;
   if (before == Phase::awake && news.phase == Phase::frozen) life.freezes = period;
+  band::Life& core = tiles.core[at];
+  if (news.in_core && (news.phase != Phase::awake || core.freezes <= period)) return false;
+  if (news.in_core) core.wakes = std::min(core.wakes, period);
+  if (!news.in_core && core.awake(period)) core.freezes = period;
   stir(at, news.stirred, period, tiles);
   if (news.warned) tiles[at].warned = std::min(tiles[at].warned, period);
   tiles[at].depth = news.depth;
@@ -82,7 +88,8 @@ struct Saved {
   double amplification = 1;
   Risk risk = 0;
   int far_step = 0;
-  ADHEX_FIELDS(records, lives, holds, amplification, risk, far_step)
+  Bytes core;
+  ADHEX_FIELDS(records, lives, holds, amplification, risk, far_step, core)
 };
 
 }  // namespace
@@ -266,6 +273,12 @@ const BandWidth& BandRule::width() const { return state_->width; }
 
 const band::Mask& BandRule::mask() const { return state_->tiles.mask; }
 
+const band::Mask& BandRule::core() const { return width().core ? state_->tiles.core : mask(); }
+
+Leak BandRule::leak(Index tile, int period, std::span<const double> adjoint) const {
+  return leak_of(tile, period, adjoint, state_->problem, width().core.value(), state_->tiles);
+}
+
 std::span<const double> BandRule::rest(int period) const { return state_->resting.at(period); }
 
 void BandRule::note(std::span<const Sample> samples) {
@@ -292,8 +305,11 @@ void BandRule::note_graze() {
 }
 
 void BandRule::observe(int period, const Departure& departure) {
-  state_->open();
-  find_stirred(period, state_->calm(period), departure, state_->cells, state_->tiles);
+  State& s = *state_;
+  s.open();
+  const Calm calm = s.calm(period);
+  find_stirred(period, calm, departure, s.cells, s.tiles);
+  if (s.width.core) enter_core(period, *s.width.core, calm, departure, s.cells, s.tiles);
 }
 
 std::vector<Signal> BandRule::signals(int period, const Box& tiles) const {
@@ -302,7 +318,8 @@ std::vector<Signal> BandRule::signals(int period, const Box& tiles) const {
   tiles.for_each([&](Index at) {
     const TileRecord& tile = state_->tiles[at];
     const Phase phase = tile.cells == 0 ? Phase::empty : phase_of(mask()[at], period);
-    all.push_back(News{phase, tile.stirred, tile.warned <= period, tile.depth}.packed());
+    const bool in_core = state_->tiles.core[at].awake(period);
+    all.push_back(News{phase, tile.stirred, tile.warned <= period, in_core, tile.depth}.packed());
   });
   return all;
 }
@@ -356,16 +373,19 @@ Bytes BandRule::save() {
   state_->seal();
   const TileTable& tiles = state_->tiles;
   return encode(Saved{Bytes::adopt(tiles.records), Bytes::adopt(tiles.mask.lives), state_->holds,
-                      tiles.amplification, tiles.risk, width().far_step});
+                      tiles.amplification, tiles.risk, width().far_step,
+                      Bytes::adopt(tiles.core.lives)});
 }
 
 void BandRule::restore(const Bytes& saved) {
-  const auto [records, lives, holds, amplification, risk, far_step] = decode<Saved>(saved);
+  const auto [records, lives, holds, amplification, risk, far_step, core] = decode<Saved>(saved);
   TileTable& tiles = state_->tiles;
   ADHEX_CHECK(records.size() == std::span(tiles.records).size_bytes() &&
-              lives.size() == std::span(tiles.mask.lives).size_bytes());
+              lives.size() == std::span(tiles.mask.lives).size_bytes() &&
+              core.size() == lives.size());
   tiles.records = records.to_vector<TileRecord>();
   std::ranges::copy(lives.to_vector<band::Life>(), tiles.mask.lives.begin());
+  std::ranges::copy(core.to_vector<band::Life>(), tiles.core.lives.begin());
   state_->holds = holds;
   tiles.amplification = amplification;
   tiles.risk = risk;

@@ -18,6 +18,7 @@
 #include "band/mask.hpp"
 #include "model/band/equal_bits.hpp"
 #include "model/band/grazes.hpp"
+#include "model/band/leak.hpp"
 #include "model/band/width.hpp"
 #include "model/equation.hpp"
 
@@ -48,6 +49,11 @@ class BandRule {
 
   /// It stays in place while the rule lives.
   const band::Mask& mask() const;
+  /// The tiles that the reverse pass takes: see core.hpp. It is mask() if the width has no core.
+  const band::Mask& core() const;
+  /// Of an owned tile at an edge of the width's core, from its voltages' adjoint before the
+  /// period's first step. Each is times its cell's diffusion_rate(), and the grid's thin_factor().
+  Leak leak(Index tile, int period, std::span<const double> adjoint) const;
   /// The state of a cell that nothing has reached, before the first step of `period`.
   std::span<const double> rest(int period) const;
 

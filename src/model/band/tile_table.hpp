@@ -16,7 +16,7 @@ namespace adhex::model {
 inline constexpr Box neighbourhood{{-1, -1, -1}, {2, 2, 2}};
 
 /// The depth of a tile that has no tissue, or no path to a cell that has not crossed.
-inline constexpr int deepest = 1 << 20;
+inline constexpr int deepest = 1 << 19;
 
 /// A tile's eight octants, and a set of them, with a bit for each in C order.
 inline constexpr Box octants{{}, {2, 2, 2}};
@@ -54,7 +54,7 @@ struct Lingering {
   int at_stimulus = 0;     ///< 1 if it has not been at rest since it was watched.
 };
 
-/// All times are periods. Only an owned tile has the last six.
+/// All times are periods. Only an owned tile has the last seven.
 struct TileRecord {
   int due = band::never;            ///< When it must wake, if it has tissue.
   Octants stirred = 0;              ///< Those that have been seen over the floor.
@@ -68,6 +68,7 @@ struct TileRecord {
   int uncrossed = 0;
   int first_crossing = band::never;
   int busy_until = 0;  ///< Its last crossing, or the end of the last stimulus near it.
+  float at_entry = 0;  ///< The sum of its octants' highest voltages, as it entered the core.
   Timing timing;
   Lingering lingering;
 };
@@ -78,6 +79,7 @@ struct TileTable {
       : owned(band::tiles_of(cells.owned())),
         around(owned.grown({1, 1, 1})),
         mask(band::Mask::around(cells.grid(), cells.owned())),
+        core(mask),
         records(around.size()) {
     owned.for_each([&](Index at) {
       TileRecord& tile = (*this)[at];
@@ -97,8 +99,9 @@ struct TileTable {
 
   Guarded guarded(std::optional<Parity> parity) const {
     Guarded all{"tiles", parity};
-    for (const Box* box : {&owned, &around, &mask.tiles}) all.add(std::span(box, 1));
+    for (const Box* box : {&owned, &around, &mask.tiles, &core.tiles}) all.add(std::span(box, 1));
     all.add(mask.lives);
+    all.add(core.lives);
     all.add(records);
     all.add(std::span(&amplification, 1));
     all.add(std::span(&risk, 1));
@@ -108,6 +111,7 @@ struct TileTable {
   Box owned;
   Box around;  ///< With one more layer, beyond walls too.
   band::Mask mask;
+  band::Mask core;                  ///< See core.hpp.
   std::vector<TileRecord> records;  ///< For `around`.
   double amplification = 1;         ///< See BandRule::amplification().
   Risk risk = 0;                    ///< See BandRule::risk().

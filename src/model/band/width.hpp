@@ -2,6 +2,7 @@
 #pragma once
 
 #include <limits>
+#include <optional>
 
 #include "base/fields.hpp"
 
@@ -31,6 +32,17 @@ struct Pace {
   ADHEX_FIELDS(fold_time, slowest_cell, cells_in_a_period)
 };
 
+/// The part of a band that the reverse pass takes: see core.hpp.
+struct Core {
+  double floor = 0;  ///< A tile enters once one of its own voltages is over it.
+  Edges behind;
+  /// On the adjoint at each edge, for the slope of the loss by the front's time that is lost there.
+  double weight_ahead = 0;
+  double weight_behind = 0;
+  double upstroke = 0;
+  ADHEX_FIELDS(floor, behind, weight_ahead, weight_behind, upstroke)
+};
+
 /// By default it is the declared band.
 struct BandWidth {
   // Factors on the CellBand's numbers.
@@ -56,8 +68,9 @@ struct BandWidth {
   /// comes back to it, and it may freeze though its plateau would end within the run.
   double horizon = std::numeric_limits<double>::max();
   bool checks_horizon = true;  ///< Whether that is a premise of the rule.
+  std::optional<Core> core;    ///< Without one, the reverse pass takes the whole band.
   ADHEX_FIELDS(floor, wait, lengths, early_floor, margin, grain, usual, is_far, far_step, far,
-               horizon, checks_horizon, resting_rim, pace)
+               horizon, checks_horizon, resting_rim, pace, core)
 
   /// With 0 it keeps the usual ones.
   void set_far_from(int step) {

@@ -43,8 +43,8 @@ struct List {
   void close();
   void add_to(Guarded& guarded) const;
 
-  /// What a stepper's three lists take for each cell of their lines.
-  static constexpr std::size_t cell_bytes = 3 * sizeof(Line) / line_width;
+  /// What a stepper's four lists take for each cell of their lines.
+  static constexpr std::size_t cell_bytes = 4 * sizeof(Line) / line_width;
 };
 
 /// For each plane.

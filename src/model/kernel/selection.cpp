@@ -8,15 +8,15 @@ namespace adhex::model {
 namespace {
 
 /// A stored line as it is listed. `lanes` has those that are in the set, for each stored line of
-/// its plane and the next.
-Line listed(Line line, const std::uint8_t* lanes) {
+/// its plane and the next, and `active` those that take part.
+Line listed(Line line, const std::uint8_t* lanes, const std::uint8_t* active) {
   const std::uint32_t here = line.at.here;
   const auto link = [&](std::uint32_t& at) {
-    const std::uint8_t* other = lanes + at / line_width;
+    const std::uint8_t* other = active + at / line_width;
     line.elements &= other[0] & (other[0] | other[1] << line_width) >> 1;
-    if (other[0] == 0) at = here;
+    if (lanes[at / line_width] == 0) at = here;
   };
-  line.cells &= lanes[here / line_width];
+  line.cells &= active[here / line_width];
   link(line.at.here);
   link(line.at.next_x);
   link(line.at.next_y);
@@ -32,12 +32,15 @@ Selection::Selection(const Rows& rows, const Lists& stored)
   parity_ = with_tables({}).actual_parity();
 }
 
-void Selection::select(TileSet tiles) {
-  if (std::ranges::equal(tiles.flags(), tiles_.flags())) return;
+void Selection::select(TileSet tiles, TileSet active) {
+  using std::ranges::equal;
+  if (equal(tiles.flags(), tiles_.flags()) && equal(active.flags(), active_.flags())) return;
   parity_ ^= with_tables({}).actual_parity();
   const TileSet before = std::exchange(tiles_, std::move(tiles));
+  const TileSet active_before = std::exchange(active_, std::move(active));
   const auto changed = [&](int x) {
-    return x < rows_.planes() && !std::ranges::equal(before.layer(x), tiles_.layer(x));
+    return x < rows_.planes() && !(equal(before.layer(x), tiles_.layer(x)) &&
+                                   equal(active_before.layer(x), active_.layer(x)));
   };
   std::vector<int> fresh;
   std::ptrdiff_t lines = 0;
@@ -56,6 +59,7 @@ void Selection::select(TileSet tiles) {
 
 Guarded Selection::with_tables(Guarded guarded) const {
   tiles_.add_to(guarded);
+  active_.add_to(guarded);
   guarded.add(packed_starts_);
   guarded.add(std::span(&planes_, 1));
   return guarded;
@@ -78,13 +82,13 @@ bool Selection::repeats(int x) const {
 
 /// Writes the lanes in the set of each of a plane's stored lines, over zeros. Returns how many
 /// lines have any.
-int Selection::mark_lanes(int x, std::uint8_t* lanes) const {
+int Selection::mark_lanes(const TileSet& tiles, int x, std::uint8_t* lanes) const {
   int count = 0;
   for (int y = 0; y < rows_.rows(); ++y) {
     const std::span<const int> row = rows_.row(x, y);
-    const std::uint8_t* chosen = tiles_.row(x, y);
+    const std::uint8_t* chosen = tiles.row(x, y);
     for (const unsigned z : row) {
-      const unsigned own = tiles_.lanes(chosen, z);
+      const unsigned own = tiles.lanes(chosen, z);
       *lanes++ = own;
       count += own != 0 ? 1 : 0;
     }
@@ -94,21 +98,28 @@ int Selection::mark_lanes(int x, std::uint8_t* lanes) const {
 
 std::shared_ptr<const List> Selection::make_list(int x) const {
   const int next = std::min(x + 1, rows_.planes() - 1);
-  const auto has = [&](int plane, int flag) {
-    return std::ranges::find(tiles_.layer(plane), flag) != tiles_.layer(plane).end();
+  const auto has = [](const TileSet& tiles, int plane, int flag) {
+    return std::ranges::find(tiles.layer(plane), flag) != tiles.layer(plane).end();
   };
-  if (!has(x, 0) && !has(next, 0)) return stored_[x];
+  if (!has(active_, x, 0) && !has(active_, next, 0)) return stored_[x];
   const auto list = std::make_shared<List>();
   list->rows.resize(rows_.rows());
-  if (has(x, 1)) {
+  if (has(tiles_, x, 1)) {
     const List& all = *stored_[x];
-    std::vector<std::uint8_t> lanes(all.size() + stored_[next]->size() + 1);
-    list->lines.reserve(mark_lanes(x, lanes.data()) + lines_ahead);
-    if (next != x) mark_lanes(next, lanes.data() + all.size());
+    const auto mark = [&](const TileSet& tiles, std::vector<std::uint8_t>& lanes) {
+      lanes.resize(all.size() + stored_[next]->size() + 1);
+      if (next != x) mark_lanes(tiles, next, lanes.data() + all.size());
+      return mark_lanes(tiles, x, lanes.data());
+    };
+    std::vector<std::uint8_t> lanes;
+    std::vector<std::uint8_t> fewer;
+    list->lines.reserve(mark(tiles_, lanes) + lines_ahead);
+    if (!std::ranges::equal(tiles_.flags(), active_.flags())) mark(active_, fewer);
+    const std::uint8_t* const active = fewer.empty() ? lanes.data() : fewer.data();
     for (int y = 0; y < rows_.rows(); ++y) {
       list->rows[y] = static_cast<int>(list->lines.size());
       for (int i = all.rows[y]; i < all.rows[y + 1]; ++i) {
-        if (lanes[i] != 0) list->lines.push_back(listed(all.lines[i], lanes.data()));
+        if (lanes[i] != 0) list->lines.push_back(listed(all.lines[i], lanes.data(), active));
       }
     }
   }

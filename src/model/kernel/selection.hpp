@@ -14,7 +14,9 @@ class Selection {
   Selection(const Rows& rows, const Lists& stored);
 
   /// Only the planes whose tiles have changed get new lists.
-  void select(TileSet tiles);
+  void select(const TileSet& tiles) { select(tiles, tiles); }
+  /// It lists the same lines, but only the lanes of the `active` tiles take part.
+  void select(TileSet tiles, TileSet active);
 
   const TileSet& tiles() const { return tiles_; }
   const List& list(int x) const { return *lists_[x]; }
@@ -37,7 +39,7 @@ class Selection {
  private:
   bool repeats(int x) const;
   std::shared_ptr<const List> make_list(int x) const;
-  int mark_lanes(int x, std::uint8_t* lanes) const;
+  int mark_lanes(const TileSet& tiles, int x, std::uint8_t* lanes) const;
   void replace_list(int x);
   void count_lines();
   Guarded with_tables(Guarded guarded) const;
@@ -45,6 +47,7 @@ class Selection {
   const Rows& rows_;
   const Lists& stored_;
   TileSet tiles_;
+  TileSet active_ = tiles_;
   Lists lists_;
   Parity parity_ = 0;
   std::vector<std::ptrdiff_t> packed_starts_;

@@ -40,6 +40,7 @@ class TileSet {
   std::span<std::uint8_t> flags() { return flags_; }
   std::span<const std::uint8_t> flags() const { return flags_; }
   bool full() const { return std::ranges::count(flags_, 0) == 0; }
+  std::size_t count() const { return std::ranges::count(flags_, 1); }
   void add(const TileSet& other);
   void add_to(Guarded& guarded) const;
   Parity parity() const;

@@ -137,7 +137,8 @@ double BeatRun::term_of_final_states() const {
   return sum.value();
 }
 
-void BeatRun::reverse(const Misfit& misfit) {
+Leak BeatRun::reverse(const Misfit& misfit) {
+  Leak leak;
   State adjoint(simulation_.voltage(rises_.size()));
   for (const std::string& name : ends_.weighed)
     set_field(name, final_cotangent_name(name, number_), adjoint);
@@ -156,10 +157,12 @@ void BeatRun::reverse(const Misfit& misfit) {
                           adjoint);
       seed(step, End::before, misfit, adjoint);
       recorder_.seed(step, misfit.by_trace, adjoint);
+      leak.add(simulation_.leak(step, adjoint));
     }
   }
   for (const std::string& name : ends_.differentiated)
     outputs_[gradient_name(initial_name(name, number_))] = field_of(adjoint, place_of(name));
+  return leak;
 }
 
 void BeatRun::seed(int step, End end, const Misfit& misfit, State& adjoint) const {

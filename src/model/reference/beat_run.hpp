@@ -21,7 +21,7 @@ class BeatRun {
   /// Returns false, having given up, if a premise of the band fails. `sleep` is null, or has been
   /// started. `before_step` is called with each step's number.
   bool forward(ReferencePass pass, Sleep* sleep, const std::function<void(int)>& before_step = {});
-  void reverse(const Misfit& misfit);
+  Leak reverse(const Misfit& misfit);
 
   /// `missing` stands for a cell that has no such time.
   Values times(double missing) const { return times_of(rises_, missing); }

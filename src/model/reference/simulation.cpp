@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/two_sum.hpp"
 #include "model/grain.hpp"
+#include "model/kernel/rates.hpp"
 
 namespace adhex::model::reference {
 namespace {
@@ -134,7 +135,7 @@ std::vector<Components> Simulation::diffusivities() const {
 State Simulation::start(const Beat& beat, const BandRule* rule) {
   beat_ = &beat;
   rule_ = rule;
-  period_.reset();
+  entered_.reset();
   sources_ = sources_of(beat, cells_, inputs_);
   const auto is_smooth = [](const Stimulus& stimulus) { return stimulus.smooth.has_value(); };
   by_numbers_.assign(std::ranges::count_if(beat.stimuli, is_smooth) * source_numbers, {});
@@ -147,12 +148,12 @@ Values Simulation::voltages(const State& state) const {
   return v;
 }
 
-void Simulation::enter(int period) {
-  if (period_ == period || (period_ && rule_ == nullptr)) return;
-  period_ = period;
+void Simulation::enter(const band::Mask* mask, int period) {
+  const std::pair wanted(mask, mask != nullptr ? period : 0);
+  if (std::exchange(entered_, wanted) == wanted) return;
   awake_.resize(rates_.size());
   cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
-    awake_[i] = rule_ == nullptr || rule_->mask()[band::tile_of(cell)].awake(period);
+    awake_[i] = mask == nullptr || (*mask)[band::tile_of(cell)].awake(period);
   });
   awake_cells_ = std::ranges::count(awake_, true);
   mesh_.set_awake(awake_);
@@ -166,7 +167,7 @@ void Simulation::wake(State& state, int period) const {
 }
 
 void Simulation::advance(State& state, int step) {
-  enter(band::period_of(step));
+  enter(rule_ != nullptr ? &rule_->mask() : nullptr, band::period_of(step));
   const Values& kv = mesh_.multiply(voltages(state));
   const Values amplitude = amplitudes(sources_, rates_.size(), step, problem_.dt);
   const VoltageGrain grain =
@@ -206,7 +207,7 @@ Values Simulation::source_gradient() const {
 }
 
 void Simulation::reverse(const State& state, int step, const Values& by_product, State& adjoint) {
-  enter(band::period_of(step));
+  enter(rule_ != nullptr ? &rule_->core() : nullptr, band::period_of(step));
   pull_sources(step, adjoint);
   Values p = voltages(adjoint);
   for (std::size_t i = 0; i < p.size(); ++i) p[i] *= rates_[i];
@@ -225,6 +226,22 @@ void Simulation::reverse(const State& state, int step, const Values& by_product,
     for (std::size_t i = 0; i < p.size(); ++i) adjoint[voltage(i)] -= seeds[i];
   }
   if (step % steps_in_a_plain_sum == 0) add_recent_to_total();
+}
+
+Leak Simulation::leak(int step, const State& adjoint) const {
+  Leak leak;
+  if (rule_ == nullptr || !rule_->width().core || step % band::period_steps != 0) return leak;
+  const int period = band::period_of(step);
+  band::tiles_of(cells_.owned()).for_each([&](Index tile) {
+    if (!rule_->core()[tile].is_at_edge(period)) return;
+    Values p;
+    cells_.for_each(band::cells_of(tile).intersect(cells_.owned()), [&](Index cell, std::size_t) {
+      const std::size_t i = cells_.owned_index(cell);
+      p.push_back(adjoint[voltage(i)] * rates_[i] * thin_factor(problem_.grid));
+    });
+    leak.add(rule_->leak(tile, period, p));
+  });
+  return leak;
 }
 
 void Simulation::add_recent_to_total() {

@@ -51,6 +51,8 @@ class Simulation {
   /// Takes `adjoint` back through the step that began at `state`, and adds to the gradient.
   /// `by_product` is the loss's own derivative by that step's product, or is empty.
   void reverse(const State& state, int step, const Values& by_product, State& adjoint);
+  /// What the edges of the band's core lose of the `adjoint` before this step.
+  Leak leak(int step, const State& adjoint) const;
   /// How many cells took part in the latest step.
   std::size_t awake_cells() const { return awake_cells_; }
 
@@ -71,7 +73,7 @@ class Simulation {
   void pull_sources(int step, const State& adjoint);
   Values recent_gradient() const;
   void add_recent_to_total();
-  void enter(int period);
+  void enter(const band::Mask* mask, int period);
   void wake(State& state, int period) const;
 
   const Problem& problem_;
@@ -91,7 +93,7 @@ class Simulation {
   std::vector<ExactSum> by_numbers_;
   const Beat* beat_ = nullptr;
   const BandRule* rule_ = nullptr;
-  std::optional<int> period_;  ///< The one that `awake_` is for.
+  std::optional<std::pair<const band::Mask*, int>> entered_;  ///< What `awake_` is for.
   std::vector<bool> awake_;
   std::size_t awake_cells_ = 0;
 };
