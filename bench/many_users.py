@@ -32,7 +32,9 @@ def add_users(count: int) -> list[str]:
     return [f"user{number}.toml" for number in range(count)]
 
 
-def keep_busy(files: list[str], job: list[str], seconds: float, seeds: int) -> list[Any]:
+def keep_busy(
+    files: list[str], job: list[str], seconds: float, seeds: int, timelines: Path | None = None
+) -> list[Any]:
     """Each user runs one job after another. Gives all results, with `user`, `seed` and `waited`."""
     end = time.monotonic() + seconds
 
@@ -40,7 +42,10 @@ def keep_busy(files: list[str], job: list[str], seconds: float, seeds: int) -> l
         results: list[Any] = []
         while (began := time.monotonic()) < end or not results:
             seed = (user + len(results)) % seeds + 1
-            result = adhex("bench", "larchmont", *job, "--seed", seed, "--cluster", files[user])
+            own = ["--seed", seed, "--cluster", files[user]]
+            if timelines:
+                own += ["--timeline", timelines / f"user{user}-{len(results)}.json"]
+            result = adhex("bench", "larchmont", *job, *own)
             waited = time.monotonic() - began
             results.append({**(result or {}), "user": user, "seed": seed, "waited": waited})
             if "digest" not in results[-1]:
@@ -93,12 +98,14 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=600)
     parser.add_argument("--seeds", type=int, default=4)
     parser.add_argument("--results", type=argparse.FileType("w"), help="gets each job's result")
+    parser.add_argument("--timelines", type=lambda text: Path(text).resolve(), help="a folder")
     options, job = parser.parse_known_args()
     os.environ["ADHEX_CLUSTER"] = str(options.cluster)
     with tempfile.TemporaryDirectory() as folder, chdir(folder):
         files = add_users(options.users)
         began = time.monotonic()
-        results = keep_busy(files, job or USUAL_JOB.split(), options.seconds, options.seeds)
+        job = job or USUAL_JOB.split()
+        results = keep_busy(files, job, options.seconds, options.seeds, options.timelines)
         seconds = time.monotonic() - began
     if options.results:
         json.dump(results, options.results)

@@ -14,6 +14,7 @@ namespace {
 struct BenchOptions : SessionOptions {
   Index shape = model::larchmont_shape;
   int steps = model::larchmont_steps;
+  int beats = 1;
   Index blocks{};
   int round_steps = 0;
   std::uint64_t seed = 1;
@@ -64,6 +65,7 @@ Resources resources_of(const BenchOptions& options) {
 
 /// With the defaults of a job file that has a recorded time for every cell.
 void make_fit(Job& job, const BenchOptions& options) {
+  if (options.beats > 1) bad_input("--beats: the fit's truth is planted in one beat only");
   constexpr std::array<double, 2> factors{0.3, 1 + model::planted_contrast};
   job.fit = {.iterations = options.iterations,
              .staged = true,
@@ -93,7 +95,8 @@ Job larchmont_job(const BenchOptions& options) {
     bad_input("--shape has more than the limit of {} cells", limits::cells);
   }
   Job job{.kind = kinds().at(options.kind),
-          .problem = model::larchmont_problem(options.shape, options.steps, options.seed),
+          .problem =
+              model::larchmont_problem(options.shape, options.steps, options.seed, options.beats),
           .resources = resources_of(options),
           .larchmont_seed = options.seed,
           .label = "larchmont"};
@@ -129,6 +132,9 @@ void add_problem_options(CLI::App& command, BenchOptions& options) {
       ->check(from_one_to(limits::cells_per_axis));
   command.add_option("--steps", options.steps, "Time steps")
       ->check(from_one_to(limits::steps))
+      ->capture_default_str();
+  command.add_option("--beats", options.beats, "Beats, each paced from other sites")
+      ->check(from_one_to(limits::beats))
       ->capture_default_str();
   command.add_option("--blocks", options.blocks, "Blocks along each axis")
       ->check(from_one_to(limits::cells_per_axis));

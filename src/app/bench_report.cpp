@@ -22,8 +22,9 @@ Figures figures_of(const formats::Result& result) {
   const Outcome& outcome = result.outcome;
   const auto cells = static_cast<double>(client::estimate(result.job).cells);
   const int evaluations = outcome.history.empty() ? 1 : outcome.history.back().evaluations;
-  const double cell_steps =
-      cells * result.job.problem.steps * evaluations * outcome.computed_share();
+  const model::Problem& problem = result.job.problem;
+  const double cell_steps = cells * problem.steps * static_cast<double>(problem.beats.size()) *
+                            evaluations * outcome.computed_share();
   const BeatOutcome beat = outcome.beats.empty() ? BeatOutcome() : outcome.beats.front();
   return {.cell_steps = cell_steps,
           .nanoseconds = 1e9 * outcome.seconds * outcome.threads / cell_steps,

@@ -39,8 +39,9 @@ Stimulus site(const Point& center, double radius, int first_step) {
           .amplitude = 0.5};
 }
 
-/// One site on the diagonal, as near the middle and as early as leaves the far corner unreached.
-Stimulus lone_site(const Grid& grid, int steps) {
+/// One site on a diagonal, as near the middle and as early as leaves the far corner unreached.
+/// Beats take the corners in turn.
+Stimulus lone_site(const Grid& grid, int steps, int beat) {
   const Point size = extent(grid);
   const double diagonal = std::max(length(size), spacing);
   const double radius = std::min(site_radius, diagonal / 2);
@@ -50,17 +51,19 @@ Stimulus lone_site(const Grid& grid, int steps) {
   const double spare = steps * step - latency - travel;
   const double place = spare < 0 && crossing > 0 ? std::min(-spare / crossing, 0.5) : 0;
   const int delay = static_cast<int>(std::max(spare, 0.0) / step);
-  return site({place * size[0], place * size[1], place * size[2]}, radius, delay);
+  Point center = size;
+  for (int axis = 0; axis < 3; ++axis) center[axis] *= (beat >> axis & 1) != 0 ? 1 - place : place;
+  return site(center, radius, delay);
 }
 
 /// Sites from a randomly shifted low-discrepancy sequence, so that no seed leaves a large gap.
-std::vector<Stimulus> spread_sites(const Grid& grid, int count, std::uint64_t seed) {
+std::vector<Stimulus> spread_sites(const Grid& grid, int count, std::uint64_t seed, int beat) {
   constexpr Point stride{0.8191725133961645, 0.6710436067037893, 0.5497004779019703};
   std::vector<Stimulus> sites;
   for (int i = 0; i < count; ++i) {
     Point center = extent(grid);
     for (int axis = 0; axis < 3; ++axis) {
-      center[axis] *= fraction(seeded_uniform(seed, axis) + i * stride[axis]);
+      center[axis] *= fraction(seeded_uniform(seed, 3 * beat + axis) + i * stride[axis]);
     }
     sites.push_back(site(center, site_radius, 0));
   }
@@ -68,12 +71,13 @@ std::vector<Stimulus> spread_sites(const Grid& grid, int count, std::uint64_t se
 }
 
 /// Each site gets the volume that it has in the full run, and more if its front runs for longer.
-std::vector<Stimulus> pacing_sites(const Grid& grid, int steps, std::uint64_t seed) {
+std::vector<Stimulus> pacing_sites(const Grid& grid, int steps, std::uint64_t seed, int beat) {
   const double longer = std::max(static_cast<double>(steps) / larchmont_steps, 1.0);
   const double share =
       static_cast<double>(grid.box().size()) / static_cast<double>(Box{{}, larchmont_shape}.size());
   const auto count = static_cast<int>(full_site_count * share / (longer * longer * longer));
-  return count < 2 ? std::vector{lone_site(grid, steps)} : spread_sites(grid, count, seed);
+  if (count < 2) return {lone_site(grid, steps, beat)};
+  return spread_sites(grid, count, seed, beat);
 }
 
 /// A smooth wave between -1 and 1, of period 1.
@@ -130,13 +134,14 @@ class Arrival {
 };
 
 /// Times are capped at the run's end, which is what the loss takes for a cell that is not reached.
-void append_recorded_times(const Problem& problem, const CellRun& run, Values& times) {
+void append_recorded_times(const Problem& problem, const Beat& beat, const CellRun& run,
+                           Values& times) {
   const Point row = problem.grid.position(run.first);
   const double last = (run.first[2] + run.count - 1) * spacing;
   double latest = problem.steps * step;
   times.resize(times.size() + run.count, latest);
   const auto out = times.end() - run.count;
-  for (const Stimulus& site : problem.beats[0].stimuli) {
+  for (const Stimulus& site : beat.stimuli) {
     const Arrival arrival(site, row);
     if (arrival.earliest(row[2], last) >= latest) continue;
     latest = std::min(latest, std::max(arrival.at(row[2]), arrival.at(last)));
@@ -154,7 +159,7 @@ Point larchmont_fibre(int layer, int layers) {
   return {(1 - t * t) / (1 + t * t), 2 * t / (1 + t * t), 0};
 }
 
-Problem larchmont_problem(Index shape, int steps, std::uint64_t seed) {
+Problem larchmont_problem(Index shape, int steps, std::uint64_t seed, int beats) {
   if (std::ranges::min(shape) < 1 || steps < 1) {
     bad_input("the Larchmont run needs at least one cell along each axis, and one step");
   }
@@ -172,7 +177,8 @@ Problem larchmont_problem(Index shape, int steps, std::uint64_t seed) {
     problem.parameters.push_back(
         {parameter.name, field ? std::nullopt : parameter.fallback, conductivity});
   }
-  problem.beats.push_back({pacing_sites(problem.grid, steps, seed), Observation::map});
+  for (int beat = 0; beat < beats; ++beat)
+    problem.beats.push_back({pacing_sites(problem.grid, steps, seed, beat), Observation::map});
   return problem;
 }
 
@@ -195,9 +201,12 @@ Fields larchmont_inputs(const Problem& problem, const Cells& cells, std::uint64_
     sigma_t.push_back(sigma_l.back() * (0.25 - 0.03 * across(cell)));
     for (int axis = 0; axis < 3; ++axis) fibre[axis]->push_back(fibres[cell[2]][axis]);
   });
-  Values& times = input(observed_name(0));
-  cells.for_each_run(cells.owned(),
-                     [&](const CellRun& run) { append_recorded_times(problem, run, times); });
+  for (int number = 0; const Beat& beat : problem.beats) {
+    Values& times = input(observed_name(number++));
+    cells.for_each_run(cells.owned(), [&](const CellRun& run) {
+      append_recorded_times(problem, beat, run, times);
+    });
+  }
   return inputs;
 }
 

@@ -22,10 +22,11 @@ inline constexpr double larchmont_front_along = 0.446;  ///< The same along its 
 /// The fibre in a layer along z. Its angle to x goes from -60 to 60 degrees.
 Point larchmont_fibre(int layer, int layers);
 
-/// A gradient job, without `blocks`. `block_counts` is set only for larchmont_shape.
-Problem larchmont_problem(Index shape, int steps, std::uint64_t seed);
+/// A gradient job, without `blocks`. `block_counts` is set only for larchmont_shape. Each beat
+/// is paced from other sites.
+Problem larchmont_problem(Index shape, int steps, std::uint64_t seed, int beats = 1);
 
-/// Owned vectors of sigma_l, sigma_t, fibre_x, fibre_y, fibre_z and observed_name(0). The
+/// Owned vectors of sigma_l, sigma_t, fibre_x, fibre_y, fibre_z and each beat's map. The
 /// conductivities are at most 0.35 S/m, and also serve as a fit's first guesses.
 Fields larchmont_inputs(const Problem& problem, const Cells& cells, std::uint64_t seed);
 
