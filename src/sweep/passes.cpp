@@ -147,16 +147,27 @@ void Passes::reserve_tape() {
   stepper_.tape().reserve(rounds);
 }
 
-/// On one node no thread waits. A plan has room for dense checkpoints, so where tiles sleep, twice
-/// as many coded ones are likely to fit.
+/// On one node no thread waits. A plan with room for dense checkpoints is likely to hold twice as
+/// many coded ones. One that counts on the band must hold the cache too, which is about as large as
+/// its checkpoints and gains more than midpoints do.
 bool Passes::wants_midpoints() const {
   constexpr int shortest_segment = 8;
   const int length = op_.shape.segments.length;
   if (!context_.is_spread || op_.coarse || stores_in_reverse_ || length < shortest_segment)
     return false;
   const schedule::Budget& node = context_.budget;
+  if (const schedule::Budget planned = node.with_savings(); node.savings.any())
+    return planned.beside_tape(length) >= planned.per_slot * 3 * op_.shape.slots;
   return (problem_.sleeps && !op_.dense) ||
          node.beside_tape(length) >= node.per_slot * 2 * op_.shape.slots;
+}
+
+/// Each stretch of the cache begins with a copy of the decoders' pasts, which is as large as the
+/// messages of 16 rounds. So two short segments share one, and the second decodes the first again.
+bool Passes::begins_stretch(int round) const {
+  const schedule::Segments& segments = op_.shape.segments;
+  const bool shares = context_.budget.savings.any() && segments.length < schedule::fold_rounds;
+  return segments.begins_at(round) && (!shares || segments.of(round) % 2 == 0);
 }
 
 /// In the first sweep.
@@ -294,7 +305,7 @@ Routine Passes::first_sweep(int first, int end) {
     }
     if (action_->kind == Kind::record) {
       ghosts_.cache().close();
-    } else if (op_.reversed && (round == op_.from.tick || op_.shape.segments.begins_at(round))) {
+    } else if (op_.reversed && (round == op_.from.tick || begins_stretch(round))) {
       ghosts_.cache_from_next();
     }
     co_await fill_ghosts(Pass::forward, round);

@@ -63,6 +63,7 @@ class Passes {
   void start_beat(Forward op);
   void reserve_tape();
   bool wants_midpoints() const;
+  bool begins_stretch(int round) const;
   bool is_kept_midpoint(int round) const;
   void share_memory();
   std::uint64_t stored_bytes() const;
