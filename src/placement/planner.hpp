@@ -14,11 +14,6 @@
 
 namespace adhex::placement {
 
-inline bool trial(int bit) {
-  static const int bits = std::getenv("ADHEX_TRIAL") ? std::atoi(std::getenv("ADHEX_TRIAL")) : 0;
-  return (bits & bit) != 0;
-}
-
 struct Plan {
   Placement placement;
   std::vector<control::Weight> weights;  ///< For each of the placement's nodes.

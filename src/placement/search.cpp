@@ -55,7 +55,6 @@ class Search {
     for (const double sum : sums_) cost_ += root(sum);
   }
 
-  std::uint32_t team_size = 0;
   const Loads& run(int tries) {
     count_work(std::chrono::nanoseconds(std::llround(1e9 * seconds_per_try(demand_) * tries)));
     for (; tries > 0; --tries) try_one();
@@ -110,7 +109,6 @@ class Search {
     const std::uint32_t kind = draw(4);
     const std::uint32_t block = movable_[draw(movable_.size())];
     std::uint32_t other = kind % 2 == 0 ? near(block) : draw(demand_.blocks.size());
-    if (trial(1)) other = block / team_size * team_size + other % team_size;
     if (kind == 2) other = near(other);
     const bool swaps = kind >= 2 && is_movable_[other];
     const std::uint32_t from = loads_.node_of()[block];
@@ -187,7 +185,6 @@ Plan searched(const Demand& one_team, Plan plan, std::vector<std::uint32_t> mova
   const double affordable = std::min(plan.seconds / 100, most_seconds) / seconds_per_try(demand);
   if (movable.empty() || affordable < 2 * count) return plan;
   Search search(demand, plan, std::move(movable), most_new);
-  search.team_size = one_team.blocks.size();
   const Loads& loads = search.run(static_cast<int>(std::min(affordable, tries_per_block * count)));
   if (loads.seconds() * cost::worth_another_plan > plan.seconds) return plan;
   plan.seconds = loads.seconds();

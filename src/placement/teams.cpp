@@ -29,20 +29,6 @@ std::optional<Plan> plan_teams(const LiveJob& live, const control::Demand& one_t
                                const std::vector<Candidate>& candidates, Spread spread) {
   const auto plan_for = [&](int teams) {
     const control::Demand demand = with_teams(one_team, teams);
-    if (trial(1) && teams > 1) {
-      Placement all;
-      for (int team = 0; team < teams; ++team) {
-        std::vector<Candidate> own;
-        for (std::size_t node = team; node < candidates.size(); node += teams)
-          own.push_back(candidates[node]);
-        const std::optional<Plan> plan = make_plan(one_team, own, {}, spread);
-        if (!plan) return plan;
-        for (const std::uint32_t node : plan->placement.node_of_block)
-          all.node_of_block.push_back(all.nodes.size() + node);
-        std::ranges::copy(plan->placement.nodes, std::back_inserter(all.nodes));
-      }
-      return plan_as(one_team, candidates, all);
-    }
     Placement previous = live.run.placement;
     previous.node_of_block.resize(std::min(previous.node_of_block.size(), demand.blocks.size()));
     return make_plan(demand, candidates, previous, spread);
