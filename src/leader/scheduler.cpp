@@ -233,13 +233,6 @@ void Scheduler::resume(LiveJob& live, Pass& pass) {
   } else if (!awaits_lost_node(live, *plan, pass)) {
     begin(live, std::move(*plan), pass);
   }
-  // It is not resized in vain again.
-  if (is_resized && live.run.active) {
-    placement::Unit& unit = unit_of(live, pass.occupancy);
-    const double held = pass.occupancy.held_by(live);
-    if (held > size) unit.least = held;
-    if (held < placement::enough_of_due * size) unit.most = held;
-  }
   if (!live.run.active) pass.held.insert(live.id);
 }
 
@@ -375,9 +368,8 @@ bool Scheduler::admit_large(LiveJob& live, Want wanted, Pass& pass) {
   const bool gets_more = gets_turns || (due > 0 && !pass.allotment.surpluses(occupancy).empty());
   const double room =
       due > 0 ? occupancy.free_threads() : pass.allotment.unclaimed(live, occupancy);
-  double needed = least / (least <= unit.machine.threads ? 2 : 1);
-  if (due > 0)
-    needed = gets_more ? std::max(least, gets_turns ? due : placement::enough_of_due * due) : 0;
+  const double enough = !gets_more ? 0 : gets_turns ? due : placement::enough_of_due * due;
+  const double needed = due > 0 ? enough : least / (least <= unit.machine.threads ? 2 : 1);
   // A job that passes the first in line must be able to make way for it.
   const bool may_pass = pass.first_large == 0 || live.job.resources.save_every != 0;
   std::optional<Plan> plan;
@@ -497,11 +489,6 @@ void Scheduler::end_turn(LiveJob& live, const LiveJob& heir) {
 /// While jobs wait. The rebalancer spreads jobs over machines that nobody wants.
 void Scheduler::resize_jobs(Pass& pass) {
   const Occupancy& occupancy = pass.occupancy;
-  const auto resize = [this](LiveJob& live, const std::string& cause) {
-    if (!live.can_yield() || is_about_to_end(live, host_.now())) return;
-    live.turn.is_resized = true;
-    epochs_.yield(live, cause);
-  };
   double lacking = pass.allotment.lacking(occupancy);
   // The first in line may lack only their memory.
   if (pass.first_large != 0 && !pass.promised.empty()) lacking = std::max(lacking, 1.0);
@@ -512,31 +499,34 @@ void Scheduler::resize_jobs(Pass& pass) {
     LiveJob& live = job_table_.live().at(id);
     if (live.turn.given_to) lacking -= occupancy.held_by(live);
     if (!others_wait || !pass.allotment.can_grow(live, occupancy, free)) continue;
-    const bool would_stop = live.can_yield() && !is_about_to_end(live, host_.now());
-    if (would_stop && !finds_more_threads(live, pass)) continue;
-    free -= pass.allotment.shortfall(live, occupancy);
-    resize(live, "it gets more machines");
+    if (resize(live, true, pass)) free -= pass.allotment.shortfall(live, occupancy);
   }
   for (const auto& [surplus, id] : pass.allotment.surpluses(occupancy)) {
-    if (lacking <= 0) break;
-    lacking -= surplus;
-    resize(job_table_.live().at(id), "it gave back machines for other jobs");
+    if (lacking > 0 && resize(job_table_.live().at(id), false, pass)) lacking -= surplus;
   }
 }
 
-/// Free threads may be of no use to it, as on a machine with too little memory.
-bool Scheduler::finds_more_threads(LiveJob& live, const Pass& pass) {
-  if (host_.now() < live.turn.grows_after) return false;
-  const Occupancy others = pass.occupancy.without({&live});
-  const std::optional<Plan> plan =
-      placer_.on_its_own(live, others, pass.allotment.size_of(live, others));
-  double threads = 0;
-  if (plan) {
-    for (const placement::Candidate& node : plan->nodes) threads += node.threads;
+/// Returns whether the job will soon have its due, or end. It is stopped only for a plan that has
+/// been made: it may not fit on fewer machines, and free ones may have too little memory.
+bool Scheduler::resize(LiveJob& live, bool grows, const Pass& pass) {
+  if (!live.can_yield() || is_about_to_end(live, host_.now())) return true;
+  if (host_.now() < live.turn.planned_until) return false;
+  Occupancy others(members_, job_table_.live(), host_.name());  // With no memory promised.
+  const double held = others.held_by(live);
+  others.subtract(live);
+  const double size = pass.allotment.size_of(live, others);
+  const std::optional<Plan> plan = placer_.on_its_own(live, others, size);
+  const double threads = plan ? threads_of(plan->nodes) : held;
+  placement::Unit& unit = unit_of(live, others);
+  if (threads > size) unit.least = std::min(threads, held);
+  if (grows ? threads <= held : threads >= held) {
+    live.turn.planned_until = host_.now() + between_vain_plans;
+    return false;
   }
-  if (threads > pass.occupancy.held_by(live)) return true;
-  live.turn.grows_after = host_.now() + between_vain_plans;
-  return false;
+  if (threads < placement::enough_of_due * size) unit.most = threads;
+  live.turn.is_resized = true;
+  epochs_.yield(live, grows ? "it gets more machines" : "it gave back machines for other jobs");
+  return true;
 }
 
 void Scheduler::begin(LiveJob& live, Plan plan, Pass& pass) {

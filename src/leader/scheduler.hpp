@@ -68,7 +68,7 @@ class Scheduler {
   bool make_room(placement::LiveJob& live, bool can_share, Pass& pass);
   void end_turn(placement::LiveJob& live, const placement::LiveJob& heir);
   void resize_jobs(Pass& pass);
-  bool finds_more_threads(placement::LiveJob& live, const Pass& pass);
+  bool resize(placement::LiveJob& live, bool grows, const Pass& pass);
   void begin(placement::LiveJob& live, placement::Plan plan, Pass& pass);
   bool takes_doubtful_nodes(placement::LiveJob& live);
   bool lacks_nodes(placement::LiveJob& live, Pass& pass);

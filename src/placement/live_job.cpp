@@ -68,8 +68,16 @@ void LiveJob::end_epoch(Interruption interruption) {
   check();
 }
 
+/// A job that gets less than a thread is held up, unless it waits for its caller or for a piece.
+/// Some of that time counts as its own all the same, or one that hangs would stay small for ever.
 void LiveJob::age(Duration now) {
+  constexpr double least_own = 0.1;
   const double passed = adhex::seconds(now - std::exchange(aged, now));
+  double threads = paused_ || standing.lack != Lack::none ? 1 : 0;
+  const std::size_t measured = run.active ? std::min(standing.busy.size(), run.shares.size()) : 0;
+  for (std::size_t node = 0; node < measured; ++node)
+    threads += 1.0 * standing.busy[node] * run.shares[node].threads;
+  if (run.seconds) held_up += passed * (1 - std::clamp(threads, least_own, 1.0));
   if (run.seconds) *run.seconds += passed;
   if (run.waited_for_holders) *run.waited_for_holders += passed;
   for (Interruption& interruption : run.interruptions) interruption.seconds_ago += passed;

@@ -114,7 +114,7 @@ struct Turn {
   Duration waited{};                     ///< As its user's next job, before it began.
   bool is_later = false;                 ///< Than its first.
   bool is_resized = false;               ///< Its epoch is to end, and the next gets its due.
-  Duration grows_after{};                ///< Since it could not use the threads that were free.
+  Duration planned_until{};              ///< Since it found no plan of another size.
   /// Its turn has ended for that job, behind which it waits. It `was_idle` if it computed nothing.
   std::optional<JobId> given_to;
   bool was_idle = false;
@@ -154,6 +154,7 @@ class LiveJob {
 
   std::uint64_t job_fingerprint = 0;  ///< See base/fingerprint.hpp.
   Duration aged{};                    ///< The moment at which the times in `run` hold.
+  double held_up = 0;                 ///< The part of `run.seconds` in which it lacked threads.
   Duration saved_at{};                ///< Or placed, if that was later.
   Standing standing;                  ///< As its driver last told.
 

@@ -37,6 +37,12 @@ std::uint64_t key_of(const Index& place) {
 
 }  // namespace
 
+double threads_of(std::span<const Candidate> nodes) {
+  double threads = 0;
+  for (const Candidate& node : nodes) threads += node.threads;
+  return threads;
+}
+
 Loads::Loads(const control::Demand& demand, std::span<const Candidate> nodes,
              std::vector<std::uint32_t> node_of)
     : demand_(demand),

@@ -24,6 +24,8 @@ struct Candidate {
   double pace = 1;  ///< The factor on `speed` that jobs have measured.
 };
 
+double threads_of(std::span<const Candidate> nodes);
+
 class Loads {
  public:
   /// To a block that touches this one.

@@ -48,7 +48,8 @@ std::uint64_t room_for_all_checkpoints(const control::Demand& demand,
 }  // namespace
 
 bool is_small(const LiveJob& live) {
-  return std::max(live.demand.core_seconds, live.run.seconds.value_or(0)) <= small_core_seconds;
+  const double taken = live.run.seconds.value_or(0) - live.held_up;
+  return std::max(live.demand.core_seconds, taken) <= small_core_seconds;
 }
 
 bool holds_nodes(const LiveJob& live) {
@@ -239,20 +240,18 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan) cons
         {std::min(wanted, most), disk_for(live, weight, use), use.capacity().threads, most});
   }
   // Room for a lost node's blocks means a shorter tape, and so more checkpoints to save. On a unit
-  // it would also mean more recomputation in every job, to spare a few jobs some.
+  // that would slow every job, to spare a few jobs some recomputation.
   const auto is_spare = [&](const Candidate& node) {
     const std::uint64_t memory = node.memory - node.memory / headroom_divisor;
     // Machines of one kind offer a little more or less.
     return uses_.at(node.name).jobs.empty() && memory + memory / 32 >= largest &&
            std::ranges::count(plan.placement.nodes, node.name) == 0;
   };
-  std::vector<Share> tight = shares;
-  for (Share& share : tight) share.most_memory = 0;
-  const auto costs_time = [&] {
-    return slowdown_with(live, plan.placement, shares) > slowdown_with(live, plan.placement, tight);
-  };
-  const bool has_spare = std::ranges::any_of(candidates(live.job, Scope::idle), is_spare);
-  return has_spare || (is_shared_ && !is_small(live) && costs_time()) ? tight : shares;
+  if ((is_shared_ && !is_small(live)) ||
+      std::ranges::any_of(candidates(live.job, Scope::idle), is_spare)) {
+    for (Share& share : shares) share.most_memory = 0;
+  }
+  return shares;
 }
 
 double Occupancy::slowdown_with(const LiveJob& live, const Placement& placement,

@@ -34,8 +34,7 @@ std::optional<Plan> plan_teams(const LiveJob& live, const control::Demand& one_t
     return make_plan(demand, candidates, previous, spread);
   };
   const int present = live.run.placement.teams(live.demand.blocks.size());
-  double threads = 0;
-  for (const Candidate& node : candidates) threads += node.threads;
+  const double threads = threads_of(candidates);
   std::optional<double> unit;
   if (live.unit && live.unit->least > live.unit->machine.threads) unit = live.unit->least;
   // A team waits for the slowest of its machines.

@@ -203,12 +203,10 @@ std::vector<std::pair<double, JobId>> Allotment::surpluses(const Occupancy& occu
 double Allotment::lacking(const Occupancy& occupancy) const {
   double threads = -occupancy.free_threads();
   for (const auto& [id, due] : dues_) {
-    if (occupancy.jobs().contains(id)) {
-      threads +=
-          2 * occupancy.held_by(*due.live) > due.threads ? 0 : shortfall(*due.live, occupancy);
-    } else {
-      const double least = std::min(unit_of(*due.live, occupancy).least, due.threads);
-      threads += std::max(enough_of_due * due.threads, least);
+    if (!occupancy.jobs().contains(id)) {
+      threads += enough_of_due * due.threads;
+    } else if (2 * occupancy.held_by(*due.live) <= due.threads) {
+      threads += shortfall(*due.live, occupancy);
     }
   }
   return threads;
