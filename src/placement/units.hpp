@@ -62,6 +62,6 @@ class Allotment {
 
 /// A job with this part of its due starts, and keeps no machines free for more. A machine
 /// more or less changes little in what they all get done, while each restart costs seconds.
-inline constexpr double enough_of_due = 0.7;
+inline constexpr double enough_of_due = 0.8;
 
 }  // namespace adhex::placement

@@ -275,6 +275,40 @@ TEST(Turns, AJobIsNotRestartedOverAndOverForAMachineThatLacksTheMemory) {
   EXPECT_EQ(cluster.stage.starts[id].size(), 1U);
 }
 
+/// The typical machine would hold the whole job, but those are another's for good.
+TEST(Turns, AJobIsNotStoppedToGiveBackMachinesThatItNeeds) {
+  const Job job = job_taking(1000, {6, 1, 1});
+  FakeCluster cluster({.nodes = 4});
+  cluster.start_of(cluster.submit(admin, unsaved(job_taking(1000, {4, 1, 1}))));
+  for (const NodeName name : {"n4", "n5", "n6"}) {
+    cluster.memories[name] = room_for(2.5, job);
+    cluster.add(name);
+  }
+  cluster.world.run_for(10s);
+  const JobId id = cluster.submit(alice, job);
+  ASSERT_EQ(cluster.start_of(id).assignment.shares.size(), 3U);
+  cluster.submit(bob, job);
+  cluster.world.run_for(2min);
+  EXPECT_EQ(cluster.stage.starts[id].size(), 1U);
+}
+
+TEST(Sharing, ASmallJobStaysSmallWhileItLacksThreadsButNotForEver) {
+  const auto is_small_after = [](Duration time, float busy) {
+    placement::LiveJob live;
+    live.demand = placement::demand_of(small_job);
+    live.run.active = true;
+    live.run.seconds = 0;
+    live.run.shares = {{.threads = 2}};
+    live.standing.busy = {busy};
+    live.age(time);
+    return placement::is_small(live);
+  };
+  EXPECT_FALSE(is_small_after(40s, 0.5));
+  EXPECT_TRUE(is_small_after(100s, 0.1F));
+  EXPECT_FALSE(is_small_after(200s, 0.1F));
+  EXPECT_FALSE(is_small_after(6min, 0));
+}
+
 TEST(Turns, AJobThatWaitsForAMachineWithItsInputGivesUpItsOwn) {
   const Job job = job_taking(100, {4, 1, 1});
   FakeCluster cluster({.nodes = 4, .memory = room_for(1.5, job)});

@@ -77,7 +77,7 @@ TEST_F(Units, FortyUsersTakeTurnsOnMachinesOfTheirOwnAndLeaveNoneIdle) {
     const Stage::Start& start = stage.starts[id].front();
     EXPECT_THAT(start.assignment.shares.size(), AllOf(Ge(5U), Le(7U))) << id;
     EXPECT_TRUE(recomputes_once(start)) << id;
-    if (id <= 40) EXPECT_GE(start.time, stage.starts[id - 1].front().time) << id;
+    EXPECT_TRUE(id > 40 || start.time >= stage.starts[id - 1].front().time) << id;
   }
 }
 
@@ -151,6 +151,22 @@ TEST_F(Units, EachBeatOfALoneJobGetsOne) {
   const Placement placement = start_of(submit(alice, job)).assignment.placement;
   ASSERT_EQ(placement.teams(64), 2);
   EXPECT_GE(placement.nodes.size(), 15U);
+}
+
+/// Three units of five leave two machines over, so the jobs have six, six and five.
+TEST_F(Units, OfSixStartOnFiveMachinesRatherThanStopAnotherJob) {
+  Job larger = large_job();
+  const Share machine{memory_for_five(larger), 1ULL << 40, 4};
+  while (placement::demand_of(larger).planner().fewest_machines(machine, 1) == 5U)
+    larger.problem.steps += larger.problem.steps / 20;
+  const JobId on_five = submit(alice, job_taking(15, {4, 4, 4}));
+  submit_in_turn(2, 2);
+  world.run_for(5s);
+  ASSERT_EQ(status(on_five).nodes.size() + status(2).nodes.size() + status(3).nodes.size(), 17U);
+  const JobId id = submit(bob, larger);
+  const std::size_t before = restarts();
+  EXPECT_GE(start_of(id, 1, 5min).assignment.shares.size(), 5U);
+  EXPECT_EQ(restarts(), before);
 }
 
 TEST(NineMachines, RunTwoJobsWhoseUnitIsJustOverHalfOfThem) {
