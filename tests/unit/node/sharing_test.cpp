@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "placement/occupancy.hpp"
 #include "saves/checkpoint_plan.hpp"
 #include "unit/node/fake_cluster.hpp"
 
