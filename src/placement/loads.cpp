@@ -53,8 +53,6 @@ Loads::Loads(const control::Demand& demand, std::span<const Candidate> nodes,
       awake_(node_of.size() * phases_, 1),
       alone_(awake_.size()),
       load_(nodes.size() * phases_),
-      sums_(load_.size()),
-      squares_(load_.size()),
       held_(nodes.size()) {
   count_work(std::chrono::nanoseconds(node_of.size() * (2000 + 50 * phases_)));
   std::ranges::transform(demand.awake.shares, awake_.begin(), [](int x) { return x / 255.0; });
@@ -107,10 +105,7 @@ void Loads::count(std::uint32_t block, double sign) {
   const std::uint32_t node = node_of_[block];
   const std::size_t row = node * phases_;
   for (std::size_t phase = 0; phase < phases_; ++phase) {
-    const double x = alone_[block * phases_ + phase];
-    load_[row + phase] += sign * x;
-    sums_[row + phase] += sign * x;
-    squares_[row + phase] += sign * x * x;
+    load_[row + phase] += sign * alone_[block * phases_ + phase];
   }
   held_[node] += sign;
   for (const Link& link : links_[block]) {
@@ -126,13 +121,6 @@ void Loads::move(std::uint32_t block, std::uint32_t node) {
 
 void Loads::time(std::uint32_t node, std::span<double> seconds) const {
   const Candidate& its = nodes_[node];
-  if (trial(4) || trial(8)) {
-    for (std::size_t phase = 0, i = node * phases_; phase < phases_; ++phase, ++i) {
-      const double busy = trial(8) ? its.threads : std::min(sums_[i] * sums_[i] / std::max(squares_[i], 1e-18), its.threads);
-      seconds[phase] = load_[i] / (its.speed * its.pace * (busy + cost::helper_worth * (its.threads - busy)));
-    }
-    return;
-  }
   const double busy = std::min(held_[node], its.threads);
   const double factor =
       1 / (its.speed * its.pace * (busy + cost::helper_worth * (its.threads - busy)));

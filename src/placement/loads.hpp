@@ -24,9 +24,6 @@ struct Candidate {
   double pace = 1;  ///< The factor on `speed` that jobs have measured.
 };
 
-inline int trial_bits = std::getenv("ADHEX_TRIAL") ? std::atoi(std::getenv("ADHEX_TRIAL")) : 0;
-inline bool trial(int bit) { return (trial_bits & bit) != 0; }
-
 double threads_of(std::span<const Candidate> nodes);
 
 class Loads {
@@ -64,8 +61,6 @@ class Loads {
   std::vector<double> awake_;
   std::vector<double> alone_;  ///< Its seconds, if all its neighbours are on other nodes.
   std::vector<double> load_;   ///< For each node and phase.
-  std::vector<double> sums_;
-  std::vector<double> squares_;
   std::vector<double> held_;   ///< How many blocks each node has.
 };
 

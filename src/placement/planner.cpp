@@ -284,7 +284,7 @@ void keep_places(Plan& plan, const Placement& previous) {
 }
 
 std::optional<Deal> complete(const Deal& start, std::size_t nodes, Spread spread) {
-  const Deal greedy = spread == Spread::all || trial(2) ? start.greedy(nodes) : on_fewest(start, nodes);
+  const Deal greedy = spread == Spread::all ? start.greedy(nodes) : on_fewest(start, nodes);
   if (greedy.seconds() == never) return std::nullopt;
   const Deal compact = start.compact(greedy);
   return compact.seconds() <= greedy.seconds() * cost::tolerated_lag ? compact : greedy;

@@ -111,7 +111,7 @@ class Search {
     const std::uint32_t kind = draw(4);
     const std::uint32_t block = movable_[draw(movable_.size())];
     std::uint32_t other =
-        kind % 2 == 0 ? near(block) : trial(1) ? draw(demand_.blocks.size()) : block - block % in_a_team_ + draw(in_a_team_);
+        kind % 2 == 0 ? near(block) : block - block % in_a_team_ + draw(in_a_team_);
     if (kind == 2) other = near(other);
     const bool swaps = kind >= 2 && is_movable_[other];
     const std::uint32_t from = loads_.node_of()[block];
