@@ -33,9 +33,8 @@ class Search {
  public:
   /// A node takes at most `most_new` times its present number of blocks from other nodes.
   Search(const Demand& demand, const Plan& plan, std::vector<std::uint32_t> movable,
-         double most_new, std::uint32_t in_a_team)
+         double most_new)
       : demand_(demand),
-        in_a_team_(in_a_team),
         home_(plan.placement.node_of_block),
         vacancies_(plan.nodes.size()),
         nodes_(plan.nodes),
@@ -105,13 +104,11 @@ class Search {
     return links.empty() ? block : links[draw(links.size())].block;
   }
 
-  /// A block goes to the node of another of its team, or of one near it, which may come in return.
-  /// Mixing teams would even out the phases, but each would then wait for all machines.
+  /// A block goes to the node of any other, or of one near it, which may come in return.
   void try_one() {
     const std::uint32_t kind = draw(4);
     const std::uint32_t block = movable_[draw(movable_.size())];
-    std::uint32_t other =
-        kind % 2 == 0 ? near(block) : block - block % in_a_team_ + draw(in_a_team_);
+    std::uint32_t other = kind % 2 == 0 ? near(block) : draw(demand_.blocks.size());
     if (kind == 2) other = near(other);
     const bool swaps = kind >= 2 && is_movable_[other];
     const std::uint32_t from = loads_.node_of()[block];
@@ -155,7 +152,6 @@ class Search {
   }
 
   const Demand& demand_;
-  const std::uint32_t in_a_team_;  ///< Blocks.
   const std::vector<std::uint32_t> home_;
   std::vector<int> vacancies_;  ///< How many more of other nodes' blocks each node may take.
   const std::vector<Candidate>& nodes_;
@@ -188,7 +184,7 @@ Plan searched(const Demand& one_team, Plan plan, std::vector<std::uint32_t> mova
   const auto count = static_cast<double>(movable.size());
   const double affordable = std::min(plan.seconds / 100, most_seconds) / seconds_per_try(demand);
   if (movable.empty() || affordable < 2 * count) return plan;
-  Search search(demand, plan, std::move(movable), most_new, one_team.blocks.size());
+  Search search(demand, plan, std::move(movable), most_new);
   const Loads& loads = search.run(static_cast<int>(std::min(affordable, tries_per_block * count)));
   if (loads.seconds() * cost::worth_another_plan > plan.seconds) return plan;
   plan.seconds = loads.seconds();
