@@ -28,6 +28,20 @@ bool has_summed_outputs(const model::Beat& beat) {
   });
 }
 
+/// For registers that each beat has under names of its own.
+sweep::Ops hand_in_each(const Batch& batch, const std::function<sweep::Names(int)>& names_of,
+                        bool copies) {
+  const std::size_t givers = batch.beats - 1;
+  std::vector<sweep::HandIn> lists;
+  for (std::size_t giver = 0; giver < givers; ++giver) {
+    const sweep::Names names = names_of(batch.first + 1 + static_cast<int>(giver));
+    lists.resize(std::max(lists.size(), names.size()),
+                 {.names = sweep::Names(givers), .copies = copies});
+    for (std::size_t i = 0; i < names.size(); ++i) lists[i].names[giver] = names[i];
+  }
+  return {lists.begin(), lists.end()};
+}
+
 /// A term with no weight has no pull, whatever that is divided by.
 model::ByOutput<double> total_weights(const BeatSums& sums) {
   model::ByOutput<double> weights;
@@ -228,12 +242,15 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
     co_await screener.run(measured, screened);
   }
 
-  TeamOps ops;
+  const bool is_early = keeps_maps_early(now, tick);
+  const Ops maps = hand_in_maps(now, reverse, is_early);
+  TeamOps ops =
+      stages_.for_first_team(is_early ? Ops{saves_.show(outputs_of_beats(problem_))} : Ops());
   for (int team = 0; team < plan_.teams(); ++team) {
-    append(ops.emplace_back(closing_ops(now, team, measured, reverse)), hand_in(now, reverse));
+    append(ops[team], closing_ops(now, team, measured, reverse));
+    ops[team].insert(is_early ? ops[team].begin() : ops[team].end(), maps.begin(), maps.end());
+    if (reverse) append(ops[team], hand_in_gradients(now));
   }
-  if (keeps_maps_early(now, tick))
-    ops[0].emplace(ops[0].begin(), saves_.show(outputs_of_beats(problem_)));
   sweep::Totals totals;
   const model::Watched of_forward("totals", now, measured, bands, passages, screened);
   plant_flip_at("flip-in-the-measured-loss", measured.sums.data());
@@ -300,8 +317,7 @@ Routine Evaluator::run_linearised_beat(bool reverse) {
 /// has better uses for the disks.
 bool Evaluator::keeps_maps_early(const Batch& batch, int first_tick) const {
   return assignment_.job.kind == JobKind::gradient && assignment_.pause != Pause::wanted &&
-         plan_.teams() == 1 && batch.end() == std::ssize(problem_.beats) &&
-         first_tick <= problem_.rounds();
+         batch.end() == std::ssize(problem_.beats) && first_tick <= problem_.rounds();
 }
 
 Awake Evaluator::awake_in_bands() const {
@@ -456,25 +472,24 @@ Ops Evaluator::closing_ops(const Batch& batch, int team, const sweep::Totals& me
   return ops;
 }
 
-/// Brings the other teams' beats to the first, which adds their gradients in the beats' order.
-Ops Evaluator::hand_in(const Batch& batch, bool reverse) const {
+/// Brings the other teams' outputs to the first. If that `is_early`, they still need their own.
+Ops Evaluator::hand_in_maps(const Batch& batch, bool reverse, bool is_early) const {
+  const auto names_of = [&](int beat) { return model::readout_names(problem_, beat); };
+  return wants_maps(reverse) ? hand_in_each(batch, names_of, is_early) : Ops();
+}
+
+/// The first team adds the others' gradients in the beats' order.
+Ops Evaluator::hand_in_gradients(const Batch& batch) const {
+  const auto names_of = [&](int beat) { return gradients_of_beat(problem_, beat); };
+  Ops ops = wants_maps(true) ? hand_in_each(batch, names_of, false) : Ops();
   const std::size_t givers = batch.beats - 1;
-  std::vector<sweep::HandIn> lists;
-  for (std::size_t giver = 0; giver < givers && wants_maps(reverse); ++giver) {
-    const int beat = batch.first + 1 + static_cast<int>(giver);
-    sweep::Names names = model::readout_names(problem_, beat);
-    if (reverse) std::ranges::move(gradients_of_beat(problem_, beat), std::back_inserter(names));
-    if (lists.size() < names.size()) lists.resize(names.size(), {sweep::Names(givers)});
-    for (std::size_t i = 0; i < names.size(); ++i) lists[i].names[giver] = names[i];
-  }
   for (const std::string& name : summed_over_beats()) {
-    if (!reverse) break;
     const std::string sum = model::gradient_name(name);
-    lists.push_back({sweep::Names(givers, sum), true, keeps_remainders() ? sum : ""});
+    ops.emplace_back(sweep::HandIn{sweep::Names(givers, sum), true, keeps_remainders() ? sum : ""});
     if (keeps_remainders())
-      lists.push_back({sweep::Names(givers, sweep::remainder_name(sum)), true, sum});
+      ops.emplace_back(sweep::HandIn{sweep::Names(givers, sweep::remainder_name(sum)), true, sum});
   }
-  return {lists.begin(), lists.end()};
+  return ops;
 }
 
 /// A fit returns no gradient, so the last bits of its own do not count.

@@ -92,7 +92,8 @@ class Evaluator {
   bool keeps_remainders() const;
   Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
   double reach_of_kinks(int beat, const sweep::BandTotals& band) const;
-  Ops hand_in(const Batch& batch, bool reverse) const;
+  Ops hand_in_maps(const Batch& batch, bool reverse, bool is_early) const;
+  Ops hand_in_gradients(const Batch& batch) const;
 
   bool needs_dense_rerun(const Batch& batch, const sweep::Totals& measured,
                          std::span<model::Passage> passages);

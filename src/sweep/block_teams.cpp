@@ -16,7 +16,11 @@ Routine Block::run(const HandIn& op) {
   const int team = context_.team.number;
   const auto givers = static_cast<int>(op.names.size());
   const bool gives = team > 0 && team <= givers && !op.names[team - 1].empty();
-  Bytes held = gives ? Bytes::adopt(std::move(registers_.at(op.names[team - 1]))) : Bytes();
+  Bytes held;
+  if (gives) {
+    const std::string& name = op.names[team - 1];
+    held = op.copies ? Bytes::adopt(get(name)) : Bytes::adopt(std::move(registers_.at(name)));
+  }
   for (const std::string& name : op.names) {
     co_await team_chain_.pass(TeamChain::Way::inward, held);
     if (team != 0 || name.empty()) continue;

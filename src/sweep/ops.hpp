@@ -192,7 +192,8 @@ struct HandIn {
   Names names;           ///< From the second team on. An empty name stands for none.
   bool adds = false;     ///< Whether each is added to the first team's register.
   std::string wide_sum;  ///< If it is given, each is added to this one and its remainder instead.
-  ADHEX_FIELDS(names, adds, wide_sum)
+  bool copies = false;   ///< Whether the others keep theirs.
+  ADHEX_FIELDS(names, adds, wide_sum, copies)
 };
 
 /// Checks the ledger, and starts a new one.
