@@ -80,10 +80,18 @@ class Deal {
     return slowest + (used() > 1 ? demand_->exchange_seconds : 0);
   }
 
-  /// The same, if the nodes that it uses all took their mean time.
+  /// The same, if the nodes that it uses all took their mean time. A front makes a few blocks the
+  /// busiest, so there it counts that a node's other threads help with large ones.
   double mean_seconds() const {
+    constexpr std::size_t large_block = std::size_t{1} << 18;
+    const bool helps =
+        !demand_->awake.shares.empty() && Box{{}, demand_->block_shape}.size() >= large_block;
     double sum = 0;
-    for (std::uint32_t node = 0; node < nodes_.size(); ++node) sum += seconds(node);
+    for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
+      if (weights_[node].seconds == 0) continue;
+      const double idle = nodes_[node].threads * longest_[node] / weights_[node].seconds - 1;
+      sum += seconds(node) / (helps && idle > 0 ? 1 + cost::helper_worth * idle : 1);
+    }
     return sum / std::max(used(), 1) + (used() > 1 ? demand_->exchange_seconds : 0);
   }
 
