@@ -47,6 +47,11 @@ struct Demand {
   CheckpointPlanner planner(const Circumstances& circumstances = {}) const {
     return {terms, blocks, guess(), circumstances};
   }
+  Weight total() const {
+    Weight all;
+    for (const Weight& block : blocks) all += block;
+    return all;
+  }
   /// How many beats each of `teams` runs.
   int turns(int teams) const { return (beats + teams - 1) / teams; }
 };

@@ -8,8 +8,6 @@
 namespace adhex::placement {
 namespace {
 
-enum class When : std::uint8_t { now, now_for_saves, without_pieces, empty };
-
 /// A node's share of a disk that `part` nodes use.
 std::uint64_t share_of(const Capacity& capacity, std::uint64_t part, When when) {
   if (when == When::now) return capacity.room / part;
@@ -18,10 +16,10 @@ std::uint64_t share_of(const Capacity& capacity, std::uint64_t part, When when) 
   return capacity.room / part + *capacity.removable;
 }
 
-/// What the members' disks hold with a copy in each of two zones, or else on each of two machines,
-/// or on the only one. Nothing if a member has not said.
-std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when,
-                                   const std::set<JobId>& without_saves_of = {}) {
+}  // namespace
+
+std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy, When when,
+                                           const std::set<JobId>& without_saves_of) {
   count_work(occupancy.uses().size() * std::chrono::nanoseconds(300));
   std::vector<const control::Offer*> offers;
   std::map<std::uint64_t, std::uint64_t> sharers;
@@ -68,25 +66,10 @@ std::optional<std::uint64_t> holds(const Occupancy& occupancy, When when,
   return most;
 }
 
-}  // namespace
-
-std::optional<std::uint64_t> room_after_removals(const Occupancy& occupancy) {
-  return holds(occupancy, When::without_pieces);
-}
-
-std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy) {
-  return holds(occupancy, When::now);
-}
-
-std::optional<std::uint64_t> room_for_saves(const Occupancy& occupancy,
-                                            const std::set<JobId>& jobs) {
-  return holds(occupancy, When::now_for_saves, jobs);
-}
-
 std::optional<std::string> outgrows_disks(const control::Demand& demand,
                                           const Occupancy& occupancy) {
   const std::uint64_t needed = demand.lasting.inputs + demand.lasting.outputs;
-  const std::uint64_t most = holds(occupancy, When::empty).value_or(needed);
+  const std::uint64_t most = room_on_disks(occupancy, When::empty).value_or(needed);
   if (needed <= most) return std::nullopt;
   return fmt::format(
       "it does not fit on the disks: its inputs and its result take {}, and even empty they hold "

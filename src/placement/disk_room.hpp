@@ -17,15 +17,15 @@ constexpr Duration lag_of_offers = 15s;
 std::optional<std::string> outgrows_disks(const control::Demand& demand,
                                           const Occupancy& occupancy);
 
-/// The bytes of inputs and results that those disks hold beside their other files, once all pieces
-/// are removed. Nothing if it is not known.
-std::optional<std::uint64_t> room_after_removals(const Occupancy& occupancy);
-/// Those for which the disks that take pieces had room when their nodes last said, if third copies
-/// make way.
-std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy);
-/// The same for saves, which must leave more of a disk free, and displace nothing. The room that
-/// those of `jobs` have taken counts as free. Nothing unless two machines take pieces.
-std::optional<std::uint64_t> room_for_saves(const Occupancy& occupancy,
-                                            const std::set<JobId>& jobs);
+enum class When : std::uint8_t {
+  now,             ///< As the disks that take pieces last said, if third copies make way.
+  now_for_saves,   ///< Which must leave more free, displace nothing, and need two machines.
+  without_pieces,  ///< Beside the other files of all members' disks.
+  empty,
+};
+/// The bytes that the disks hold with a copy in each of two zones, or else on each of two machines,
+/// or on the only one. Nothing if that is not known.
+std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy, When when = When::now,
+                                           const std::set<JobId>& without_saves_of = {});
 
 }  // namespace adhex::placement

@@ -81,12 +81,11 @@ Demand demand_of(const Job& job, Awake guess, std::optional<Awake> measured) {
   demand.lasting = lasting_bytes(job);
   const std::vector<Footprint> prints = footprints(job);
   demand.blocks = block_weights(job, prints);
-  Weight total;
+  const Weight total = demand.total();
   for (const model::BlockInfo& block : problem.blocks) {
     const std::size_t place = demand.corners.size();
     const double share = demand.awake.mean(place, problem.blocks.size());
     demand.core_seconds += demand.blocks[place].seconds * share * evaluations(job);
-    total += demand.blocks[place];
     demand.corners.push_back(problem.partition().box(block.id).lo);
   }
   if (job.resources.save_every != 0) {

@@ -8,7 +8,7 @@ namespace adhex::placement {
 
 /// About how many the whole job takes.
 double evaluations(const Job& job);
-/// `measured` is what a run of this job, or of one like it, has found.
+/// `measured` is what a run of this job has found.
 control::Demand demand_of(const Job& job, Awake guess, std::optional<Awake> measured = {});
 inline control::Demand demand_of(const Job& job) { return demand_of(job, guess_awake(job)); }
 

@@ -21,8 +21,6 @@ constexpr double left_by_leading = 0.1;
 /// back.
 constexpr double long_unsaved_seconds = 300;
 
-std::uint64_t minus(std::uint64_t a, std::uint64_t b) { return a > b ? a - b : 0; }
-
 bool can_run(const control::Offer& offer, const Job& job) {
   const auto equation = offer.equations.find(job.problem.model);
   return offer.numerics == job.numerics && equation != offer.equations.end() &&
@@ -41,7 +39,7 @@ std::uint64_t room_for_all_checkpoints(const control::Demand& demand,
   const schedule::Segments& segments = demand.segments;
   const std::uint64_t all = weight.unsparing() + segments.length * weight.per_taped_round +
                             (segments.count(0, segments.rounds) - 1) * weight.per_slot;
-  const std::uint64_t more = minus(all, weight.ample);
+  const std::uint64_t more = less(all, weight.ample);
   return more <= little ? more : 0;
 }
 
@@ -65,8 +63,6 @@ bool wants_machines(const LiveJob& live, const LiveJobs& live_jobs) {
   return live.waiting.want <= Waiting::Want::machines && !live.archiving.holds_job &&
          !live.outcome() && live.standing.lack != Lack::stranded;
 }
-
-std::uint64_t Occupancy::Use::headroom() const { return capacity().memory / headroom_divisor; }
 
 Occupancy::Occupancy(const membership::MemberTable& members, NodeName leader)
     : leader_(std::move(leader)), single_machine_(members.single_machine()) {
@@ -183,12 +179,12 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
     } else if (scope == Scope::free) {
       if (use.free_threads() == 0) continue;
       candidates.push_back({name, 1.0 * use.free_threads(), use.lasting_speed,
-                            within_limit(job, minus(memory, use.reserved)), use.lasting_measured});
+                            within_limit(job, less(memory, use.reserved)), use.lasting_measured});
     } else if (use.up() && (scope != Scope::idle || (use.sound() && use.busy < threads))) {
       candidates.push_back(
           {name, std::max<double>(threads - use.busy, 1.0 * threads / (use.jobs.size() + 1)),
            scope == Scope::idle ? use.lasting_speed : use.speed,
-           within_limit(job, minus(memory, use.reserved)),
+           within_limit(job, less(memory, use.reserved)),
            scope == Scope::idle ? use.lasting_measured : use.measured});
     }
   }
@@ -214,7 +210,7 @@ std::uint64_t Occupancy::disk_for(const LiveJob& live, const control::Weight& we
   std::uint64_t free = use.capacity().free_disk;
   for (const auto& [id, bytes] : use.capacity().checkpoints)
     free += id == live.id || use.jobs.contains(id) ? 0 : bytes;
-  free = std::max(minus(free, use.kept_for_waiting), use.capacity().free_disk);
+  free = std::max(less(free, use.kept_for_waiting), use.capacity().free_disk);
   const auto by_size = __uint128_t{free} * weight.least() / (weight.least() + use.needed);
   return std::max(free / (use.jobs.size() + 1), static_cast<std::uint64_t>(by_size));
 }
@@ -228,8 +224,9 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan) cons
   for (std::size_t node = 0; node < plan.weights.size(); ++node) {
     const Use& use = uses_.at(plan.placement.nodes[node]);
     const control::Weight& weight = plan.weights[node];
-    const std::uint64_t free = minus(use.capacity().memory, use.reserved);
-    std::uint64_t most = weight.most_of(free, is_small(live) ? 0 : use.headroom());
+    const std::uint64_t free = less(use.capacity().memory, use.reserved);
+    std::uint64_t most =
+        weight.most_of(free, is_small(live) ? 0 : use.capacity().memory / headroom_divisor);
     if (leaves_half) most = std::max(weight.most_of(most, most), (weight.least() + most) / 2);
     most = within_limit(live.job, most);
     largest = std::max(largest, std::min(weight.ample, most));

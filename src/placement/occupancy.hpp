@@ -81,8 +81,6 @@ class Occupancy {
     /// The part of the time that a job gets, of what it would alone.
     double pace() const { return 1.0 * capacity().threads / std::max(capacity().threads, busy); }
     int free_threads() const { return sound() ? std::max(capacity().threads - taken, 0) : 0; }
-    /// The memory that large jobs leave for small ones.
-    std::uint64_t headroom() const;
     bool up() const {
       return node->state() == Member::State::up && !node->has(Defect::Kind::memory) &&
              !node->has(Defect::Kind::threads) && !node->record.barred;

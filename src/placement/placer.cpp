@@ -135,7 +135,7 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
   const control::Demand& demand = live.demand;
   std::optional<Plan> plan =
       plan_around(detector_.cuts(), fit_for(live, std::move(candidates)), [&](const auto& nodes) {
-        return aim == Aim::speed ? plan_teams(live, demand, nodes, spread_)
+        return aim == Aim::speed ? plan_teams(live, nodes, spread_)
                                  : mend_plan(as_placed(demand, previous), nodes, previous);
       });
   if (plan && would_waste(*plan, live)) return std::nullopt;
@@ -206,8 +206,7 @@ std::optional<Plan> Placer::beside_others(const LiveJob& live, const Occupancy& 
   std::erase_if(nodes, [&](const Candidate& node) {
     return std::ranges::any_of(others.of(node.name).jobs, is_apart);
   });
-  control::Weight all;
-  for (const control::Weight& block : live.demand.blocks) all += block;
+  const control::Weight all = live.demand.total();
   // All of a job's nodes wait for its most crowded, so one job bears all that it can.
   std::ranges::stable_sort(nodes, {}, [&](const Candidate& node) {
     const Occupancy::Use& use = others.of(node.name);
@@ -336,8 +335,7 @@ std::optional<std::string> never_fits(const Job& job, const control::Demand& dem
     return fmt::format("no node has the model '{}' in version '{}' with numerics version {}",
                        job.problem.model, job.problem.model_version, job.numerics);
   }
-  control::Weight total;
-  for (const control::Weight& block : demand.blocks) total += block;
+  const control::Weight total = demand.total();
   const std::uint64_t largest = std::ranges::max(nodes, {}, &Candidate::memory).memory;
   if (total.ample <= largest) return outgrows_disks(demand, occupancy);
   const std::optional<Plan> plan = make_plan(demand, nodes, {}, Spread::all);

@@ -109,7 +109,7 @@ class Deal {
 
   Deal greedy(std::size_t nodes) const;
   Deal compact(const Deal& greedy) const;
-  Plan plan() const;
+  Plan plan(const Placement& previous) const;
 
  private:
   const Demand* demand_;
@@ -162,20 +162,31 @@ Deal Deal::compact(const Deal& greedy) const {
   return deal;
 }
 
-Plan Deal::plan() const {
-  Plan plan;
-  std::vector<std::uint32_t> place(nodes_.size());
+/// The driver stays where it was, if its node does. In a wide job all nodes keep their places, so
+/// that orders go down the paths which are open already.
+Plan Deal::plan(const Placement& previous) const {
+  std::vector<std::uint32_t> order;
+  std::map<std::string_view, std::uint32_t> place_of;
   for (std::uint32_t node = 0; node < nodes_.size(); ++node) {
     if (weights_[node].least() == 0) continue;
-    place[node] = static_cast<std::uint32_t>(plan.weights.size());
+    place_of[nodes_[node].name] = order.size();
+    order.push_back(node);
+  }
+  const std::size_t kept = crowd::is_large(order.size()) ? order.size() : 1;
+  for (std::size_t place = 0; place < std::min(kept, previous.nodes.size()); ++place) {
+    const auto from = place_of.find(previous.nodes[place]);
+    if (from == place_of.end()) continue;
+    std::swap(order[place], order[from->second]);
+    std::swap(place_of[nodes_[order[from->second]].name], from->second);
+  }
+  Plan plan;
+  for (const std::uint32_t node : order) {
     plan.placement.nodes.push_back(nodes_[node].name);
     plan.weights.push_back(weights_[node]);
     plan.nodes.push_back(nodes_[node]);
   }
-  for (const std::uint32_t node : node_of_) {
-    ADHEX_CHECK(node != nowhere);
-    plan.placement.node_of_block.push_back(place[node]);
-  }
+  for (const std::uint32_t node : node_of_)
+    plan.placement.node_of_block.push_back(place_of.at(nodes_[node].name));
   plan.seconds = Loads(*demand_, plan.nodes, plan.placement.node_of_block).seconds();
   return plan;
 }
@@ -233,14 +244,6 @@ Deal on_fewest(const Deal& start, std::size_t nodes) {
   return start.greedy(*std::partition_point(counts.begin(), counts.end() - 1, too_slow));
 }
 
-bool touch(const Demand& demand, std::size_t a, std::size_t b) {
-  for (int axis = 0; axis < 3; ++axis) {
-    const int apart = std::abs(demand.corners[a][axis] - demand.corners[b][axis]);
-    if (apart > demand.block_shape[axis] + 1) return false;
-  }
-  return true;
-}
-
 /// The nodes with a block that touches one which has no home. If many have none, all are near one.
 std::set<std::string_view> neighbours_of_lost(const Demand& demand, const Placement& previous,
                                               const std::vector<std::uint32_t>& home) {
@@ -249,8 +252,10 @@ std::set<std::string_view> neighbours_of_lost(const Demand& demand, const Placem
   if (std::ranges::count(home, nowhere) > many) return neighbours;
   for (std::size_t lost = 0; lost < home.size(); ++lost) {
     if (home[lost] != nowhere) continue;
+    const Index reach = demand.block_shape + Index{1, 1, 1};
+    const Box near{demand.corners[lost] - reach, demand.corners[lost] + reach + Index{1, 1, 1}};
     for (std::size_t block = 0; block < home.size(); ++block) {
-      if (touch(demand, lost, block)) neighbours.insert(previous.of(block));
+      if (near.contains(demand.corners[block])) neighbours.insert(previous.of(block));
     }
   }
   return neighbours;
@@ -265,30 +270,6 @@ void rank(std::vector<Candidate>& candidates, const Demand& demand, const Placem
     return std::tuple(own.contains(candidate.name), neighbours.contains(candidate.name),
                       candidate.threads * candidate.speed);
   });
-}
-
-/// The driver stays where it was, if its node does. In a wide job all nodes keep their places, so
-/// that orders go down the paths which are open already.
-void keep_places(Plan& plan, const Placement& previous) {
-  const std::size_t count = plan.nodes.size();
-  std::vector<std::uint32_t> place_of(count);
-  std::iota(place_of.begin(), place_of.end(), 0);
-  std::vector<std::uint32_t> node_at = place_of;
-  const std::vector<NodeName> names = plan.placement.nodes;
-  std::map<std::string_view, std::uint32_t> by_name;
-  for (const std::uint32_t node : node_at) by_name[names[node]] = node;
-  const std::size_t kept = crowd::is_large(count) ? std::min(count, previous.nodes.size()) : 1;
-  for (std::uint32_t place = 0; place < kept; ++place) {
-    const auto node = by_name.find(previous.nodes[place]);
-    if (node == by_name.end()) continue;
-    const std::uint32_t from = place_of[node->second];
-    std::swap(plan.placement.nodes[place], plan.placement.nodes[from]);
-    std::swap(plan.weights[place], plan.weights[from]);
-    std::swap(plan.nodes[place], plan.nodes[from]);
-    std::swap(place_of[node_at[place]], place_of[node_at[from]]);
-    std::swap(node_at[place], node_at[from]);
-  }
-  for (std::uint32_t& node : plan.placement.node_of_block) node = place_of[node];
 }
 
 std::optional<Deal> complete(const Deal& start, std::size_t nodes, Spread spread) {
@@ -306,16 +287,14 @@ std::optional<Plan> make_plan(const Demand& demand, std::vector<Candidate> candi
   rank(candidates, demand, previous);
   const std::optional<Deal> fresh = complete(Deal(demand, candidates), candidates.size(), spread);
   if (!fresh) return std::nullopt;
-  if (previous.nodes.empty()) return fresh->plan();
+  if (previous.nodes.empty()) return fresh->plan(previous);
   const double exchange = fresh->used() > 1 ? demand.exchange_seconds : 0;
   const Deal staying = stay(demand, candidates, previous, fresh->seconds() - exchange);
   const std::optional<Deal> kept = complete(staying, candidates.size(), spread);
   // Only a job that does best on one node gains much by moving more blocks than it must.
   const bool gathers =
       fresh->used() == 1 && kept && kept->seconds() > fresh->seconds() * cost::tolerated_lag;
-  Plan plan = (kept && !gathers ? *kept : *fresh).plan();
-  keep_places(plan, previous);
-  return plan;
+  return (kept && !gathers ? *kept : *fresh).plan(previous);
 }
 
 std::optional<Plan> mend_plan(const Demand& demand, std::vector<Candidate> candidates,
@@ -323,10 +302,7 @@ std::optional<Plan> mend_plan(const Demand& demand, std::vector<Candidate> candi
   rank(candidates, demand, previous);
   const Deal survivors = deal_as(demand, candidates, homes(candidates, previous));
   const std::optional<Deal> deal = complete(survivors, candidates.size(), Spread::all);
-  if (!deal) return std::nullopt;
-  Plan plan = deal->plan();
-  keep_places(plan, previous);
-  return plan;
+  return deal ? std::optional(deal->plan(previous)) : std::nullopt;
 }
 
 std::vector<Weight> weights_of(const Demand& demand, const Placement& placement) {
@@ -342,10 +318,7 @@ std::optional<Plan> plan_as(const Demand& demand, const std::vector<Candidate>& 
                             const Placement& placement) {
   const Demand all = as_placed(demand, placement);
   const Deal deal = deal_as(all, candidates, homes(candidates, placement));
-  if (deal.seconds() == never) return std::nullopt;
-  Plan plan = deal.plan();
-  keep_places(plan, placement);
-  return plan;
+  return deal.seconds() < never ? std::optional(deal.plan(placement)) : std::nullopt;
 }
 
 double seconds_of(const Demand& demand, const std::vector<Candidate>& candidates,

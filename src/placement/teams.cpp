@@ -25,10 +25,10 @@ bool has_room(const control::Weight& weight, const Candidate& node) {
 
 }  // namespace
 
-std::optional<Plan> plan_teams(const LiveJob& live, const control::Demand& one_team,
-                               const std::vector<Candidate>& candidates, Spread spread) {
+std::optional<Plan> plan_teams(const LiveJob& live, const std::vector<Candidate>& candidates,
+                               Spread spread) {
   const auto plan_for = [&](int teams) {
-    const control::Demand demand = with_teams(one_team, teams);
+    const control::Demand demand = with_teams(live.demand, teams);
     Placement previous = live.run.placement;
     previous.node_of_block.resize(std::min(previous.node_of_block.size(), demand.blocks.size()));
     return make_plan(demand, candidates, previous, spread);
@@ -39,7 +39,7 @@ std::optional<Plan> plan_teams(const LiveJob& live, const control::Demand& one_t
   if (live.unit && live.unit->least > live.unit->machine.threads) unit = live.unit->least;
   // A team waits for the slowest of its machines.
   const auto price_of = [&](const Plan& plan) {
-    const std::size_t each = plan.nodes.size() / plan.placement.teams(one_team.blocks.size());
+    const std::size_t each = plan.nodes.size() / plan.placement.teams(live.demand.blocks.size());
     return plan.seconds * (unit ? cost::of_spreading(std::max<std::size_t>(each, 1)) : 1);
   };
   const bool may_stay = present == 1 || (present > 1 && (present - 1) * unit.value_or(0) < threads);

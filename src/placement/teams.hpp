@@ -12,7 +12,7 @@ namespace adhex::placement {
 
 /// As make_plan(), for the number of teams that suits the candidates. A job keeps the number that
 /// it has unless that does not fit, or another is far quicker.
-std::optional<Plan> plan_teams(const LiveJob& live, const control::Demand& one_team,
-                               const std::vector<Candidate>& candidates, Spread spread);
+std::optional<Plan> plan_teams(const LiveJob& live, const std::vector<Candidate>& candidates,
+                               Spread spread);
 
 }  // namespace adhex::placement

@@ -28,11 +28,9 @@ bool differ(std::uint64_t a, std::uint64_t b, std::uint64_t parts) {
 /// A job that fits on one machine goes to any other if that is lost. One that saves often, or has
 /// full disks, recomputes more than once on any number, and then asks for ample memory.
 std::size_t machines_of(const control::Demand& demand, Share machine, std::size_t cluster) {
-  control::Weight all;
-  for (const control::Weight& block : demand.blocks) all += block;
   const std::uint64_t usable = std::min(machine.memory - machine.memory / headroom_divisor,
                                         demand.terms.memory_per_node.value_or(machine.memory));
-  const std::size_t with_ample = all.ample / std::max<std::uint64_t>(usable, 1) + 1;
+  const std::size_t with_ample = demand.total().ample / std::max<std::uint64_t>(usable, 1) + 1;
   if (with_ample == 1) return 1;
   count_work(demand.blocks.size() * 2us);
   const CheckpointPlanner planner = demand.planner();

@@ -12,6 +12,8 @@
 namespace adhex::queues {
 namespace {
 
+using placement::When;
+
 using placement::LiveJob;
 
 /// A running job may have written most of its result. So that a small job that is first in its
@@ -221,7 +223,8 @@ bool crowds_saves(JobTable& job_table, std::uint64_t inputs, std::uint64_t room,
     lasting += still_to_write(other);
   }
   return !jobs.empty() &&
-         saves + lasting / 2 * 3 > room_for_saves(occupancy, jobs).value_or(UINT64_MAX);
+         saves + lasting / 2 * 3 >
+             room_on_disks(occupancy, When::now_for_saves, jobs).value_or(UINT64_MAX);
 }
 
 /// Its caller may remove results only after it has submitted all. So the inputs wait only for jobs
@@ -290,8 +293,8 @@ bool has_room_for_steps(JobTable& job_table, const LiveJob& live,
   const std::uint64_t steps = movie > 0 ? result - movie : bytes_of_one_step(live);
   const std::uint64_t margin = (result - movie + steps) / 8;
   const std::uint64_t own = still_to_write(live) + steps + margin;
-  const std::uint64_t taken =
-      room_for_saves(occupancy, {live.id}).value_or(0) - room_for_saves(occupancy, {}).value_or(0);
+  const std::uint64_t taken = room_on_disks(occupancy, When::now_for_saves, {live.id}).value_or(0) -
+                              room_on_disks(occupancy, When::now_for_saves).value_or(0);
   return own + left_to_others(job_table, live, own) <= *room + taken;
 }
 
@@ -316,8 +319,8 @@ std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
     if (queue && crowds_other_uploads(job_table, job, own, *room))
       return lack("those that are being uploaded");
     if (crowds_running_jobs(job_table, own, *room) ||
-        (queue &&
-         crowds_its_queue(job_table, *queue, job, own, *room, room_after_removals(occupancy)))) {
+        (queue && crowds_its_queue(job_table, *queue, job, own, *room,
+                                   room_on_disks(occupancy, When::without_pieces)))) {
       return lack(
           "the results of the jobs before it; it is taken once those have ended, or once results "
           "are removed");
@@ -336,7 +339,7 @@ std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,
 /// half of the disks' room for pieces is free, and keeps most of that free.
 bool lend_room(JobTable& job_table, std::uint64_t bytes, const placement::Occupancy& occupancy) {
   const std::optional<std::uint64_t> room = room_on_disks(occupancy);
-  const std::optional<std::uint64_t> size = room_after_removals(occupancy);
+  const std::optional<std::uint64_t> size = room_on_disks(occupancy, When::without_pieces);
   if (!room || !size || *room < *size / 2 || !job_table.unread().empty()) return false;
   std::uint64_t largest = 0;
   for (const auto& [id, live] : job_table.live())

@@ -213,13 +213,9 @@ bool JobTable::knows_tokens_after(JobId id) const {
   return true;
 }
 
-SpecRecord JobTable::spec_of(const std::string& user, const Job& job) {
-  return {job, placement::demand_of(job, guess_awake(job), awake_history_.expect(user, job))};
-}
-
 std::shared_ptr<const control::Ahead> JobTable::write_ahead(const std::string& user, const Job& job,
                                                             const jobs::Tie& tie, Callback ready) {
-  Record spec = to_record(keys::body, spec_of(user, job));
+  Record spec = to_record(keys::body, SpecRecord{job, placement::demand_of(job)});
   if (tie.resumes == 0) room_.check(user, spec.value.size());
   return recorder_.write_ahead(std::move(spec), std::move(ready));
 }
@@ -236,7 +232,7 @@ const JobRecord& JobTable::add(const std::string& user, const std::string& token
   // Not before, since an archive tells old disks by the ids that they lack.
   if (floor_ != 0) skip_ids();
   const JobId id = last_id_ + 1;
-  SpecRecord specified = spec_of(user, job);
+  SpecRecord specified{job, placement::demand_of(job)};
   Record spec = to_record(keys::of(keys::spec, id), specified);
   room_.check(user, spec.value.size());
   last_id_ = id;
@@ -378,7 +374,6 @@ void JobTable::note_crash(LiveJob& live, const NodeName& node) {
 void JobTable::learn(LiveJob& live, const Awake& awake) {
   if (awake.shares.empty() || awake == live.demand.awake) return;
   live.demand = placement::demand_of(live.job, live.demand.guess(), awake);
-  awake_history_.remember(live.user, live.job, awake);
 }
 
 void JobTable::ask_to_stop(JobId id) {

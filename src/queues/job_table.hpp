@@ -10,7 +10,6 @@
 #include <set>
 
 #include "control/publisher.hpp"
-#include "placement/awake_history.hpp"
 #include "placement/live_job.hpp"
 #include "protocol/job_calls.hpp"
 #include "queues/forgotten.hpp"
@@ -134,7 +133,6 @@ class JobTable {
 
  private:
   void load_setback(const Record& setback);
-  control::SpecRecord spec_of(const std::string& user, const Job& job);
   void index(const control::JobRecord& record);
   void seal(const control::JobRecord& ended);
   /// Each change of a job's saves comes between check_items() and this.
@@ -178,7 +176,6 @@ class JobTable {
   std::set<JobId> spent_ids_;
   Forgotten forgotten_;
   std::optional<control::Change> setback_;  ///< What records it, once all jobs have noted it.
-  placement::AwakeHistory awake_history_;
   Room room_;
   FreshBytes fresh_bytes_{host_};
   std::size_t gone_ = 0;

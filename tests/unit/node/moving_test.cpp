@@ -129,26 +129,6 @@ TEST(AFit, GivesALaggingNodeLessWithinItsFirstEvaluation) {
   expect_a_fit_to_give_a_slow_node_less(1.8, 0);
 }
 
-TEST(ALoopsNextJob, IsPlacedByWhenTheLastOnesBlocksWereAwake) {
-  FakeCluster cluster({.nodes = 2, .keepers = 1});
-  Job job = job_taking(10, {4, 1, 1});
-  job.problem.parameters = model::larchmont_problem({8, 8, 8}, 8, 1).parameters;
-  for (model::Parameter& parameter : job.problem.parameters) {
-    parameter.uniform = parameter.uniform.value_or(0.1);
-  }
-  job.problem.sleeps = true;
-  cluster.stage.awake = {2, {255, 0, 255, 0, 0, 255, 0, 255}};
-  const auto first_two_lie_apart = [&](const User& user) {
-    const JobId id = cluster.submit(user, job);
-    const Placement placement = cluster.start_of(id).assignment.placement;
-    cluster.wait(id);
-    return placement.of(0) != placement.of(1);
-  };
-  EXPECT_FALSE(first_two_lie_apart(alice));
-  EXPECT_TRUE(first_two_lie_apart(alice));
-  EXPECT_FALSE(first_two_lie_apart(bob));
-}
-
 /// A gradient of a minute on 32 of 33 machines, with moves that take a second and a half.
 TEST(ASlowMachine, CostsAMinutesJobUnderFifteenPercentAndOnlyItsBlockMoves) {
   for (const Duration when : {3s, 20s, 45s}) {

@@ -25,7 +25,7 @@ std::vector<Candidate> nodes_of(int count, double threads, std::uint64_t memory 
 }
 
 Placement place(const LiveJob& live, const std::vector<Candidate>& nodes) {
-  return plan_teams(live, live.demand, nodes, Spread::useful).value_or(Plan()).placement;
+  return plan_teams(live, nodes, Spread::useful).value_or(Plan()).placement;
 }
 
 TEST(Teams, AreForThreadsThatTheBlocksLeaveIdle) {
