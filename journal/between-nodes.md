@@ -7,3 +7,4 @@ Processes on one host have no stolen time, no uneven processors and no tunnels, 
 2. Why do eight users' jobs restart, and why are they uneven?
 3. Do four beats on 65 machines take as long as one on 17?
 4. Where does a gradient from Python spend the time that the cluster does not?
+5. What do a ghost cache and fewer checkpoints gain in units, in turns with the build before them?

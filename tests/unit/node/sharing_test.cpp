@@ -282,7 +282,7 @@ TEST(Turns, AJobIsNotStoppedToGiveBackMachinesThatItNeeds) {
   FakeCluster cluster({.nodes = 4});
   cluster.start_of(cluster.submit(admin, unsaved(job_taking(1000, {4, 1, 1}))));
   for (const NodeName name : {"n4", "n5", "n6"}) {
-    cluster.memories[name] = room_for(2.5, job);
+    cluster.memories[name] = placement::demand_of(job).total().ample / 4;
     cluster.add(name);
   }
   cluster.world.run_for(10s);

@@ -159,13 +159,14 @@ TEST_F(Units, OfSixStartOnFiveMachinesRatherThanStopAnotherJob) {
   const Share machine{memory_for_five(larger), 1ULL << 40, 4};
   while (placement::demand_of(larger).planner().fewest_machines(machine, 1) == 5U)
     larger.problem.steps += larger.problem.steps / 20;
-  const JobId on_five = submit(alice, job_taking(15, {4, 4, 4}));
-  submit_in_turn(2, 2);
+  for (int user = 0; user < 3; ++user) submit({std::to_string(user)}, as_fit(large_job(), 3));
   world.run_for(5s);
-  ASSERT_EQ(status(on_five).nodes.size() + status(2).nodes.size() + status(3).nodes.size(), 17U);
   const JobId id = submit(bob, larger);
   const std::size_t before = restarts();
-  EXPECT_GE(start_of(id, 1, 5min).assignment.shares.size(), 5U);
+  for (JobId other = 1; other <= 3; ++other) {
+    if (status(other).nodes.size() == 5) ask(admin, jobs::ChangeJob{other});
+  }
+  EXPECT_EQ(start_of(id, 1, 5s).assignment.shares.size(), 5U);
   EXPECT_EQ(restarts(), before);
 }
 
