@@ -59,6 +59,16 @@ def test_bench_has_one_digest_and_live_fronts(tmp_path: Path) -> None:
     assert one["ns_per_cell_step"] == pytest.approx(2e9 * one["seconds"] / (32 * 24 * 16 * 200))
 
 
+def test_benchs_beats_differ_and_have_one_digest_side_by_side(tmp_path: Path) -> None:
+    in_turn = adhex_json(*BENCH, "--beats", 3, "--threads", 1)
+    together = adhex_json(*BENCH, "--beats", 3, "--nodes", 3, "--threads", 4, "--out", tmp_path)
+    assert together["nodes"] == 3
+    assert together["digest"] == in_turn["digest"]
+    misfits = [beat["misfit"] for beat in together["beats"]]
+    assert len(set(misfits)) == 3
+    assert misfits[0] == pytest.approx(adhex_json(*BENCH, "--threads", 1)["misfit"])
+
+
 @pytest.mark.parametrize(
     ("kind", "word"), [("forward", "mean thread"), ("verify", "holds"), ("fit", "digest")]
 )
@@ -72,6 +82,7 @@ def test_bench_runs_the_other_kinds(kind: str, word: str) -> None:
         ["--shape", 65536, 65536, 65536],
         ["--shape", 8, 8, 8, "--blocks", 9, 1, 1],
         ["--shape", 8, 8, 8, "--memory-per-node", "plenty"],
+        ["--shape", 8, 8, 8, "--kind", "fit", "--beats", 2],
     ],
 )
 def test_bench_refuses_what_makes_no_sense(arguments: list[object]) -> None:
