@@ -18,7 +18,7 @@ const Scene bar{.grid = {{96, 16, 16}, {0.25, 0.27, 0.23}},
                 .sleeps = true};
 
 /// With little more memory than the tape and the expected checkpoints need at the least.
-Outcome run_tightly(JobKind kind = JobKind::gradient) {
+Outcome run_tightly(JobKind kind = JobKind::gradient, double room = 2.1) {
   Rig rig(cut(bar), 2);
   const double share = checkpoint_share(rig.job);
   EXPECT_LT(share, 0.5);
@@ -26,7 +26,7 @@ Outcome run_tightly(JobKind kind = JobKind::gradient) {
   const Footprint block = rig.largest_footprint();
   const auto product = static_cast<double>(block.per_taped_round * block.per_slot) *
                        rig.job.problem.rounds() * share;
-  rig.memory = block.fixed + static_cast<std::uint64_t>(2.1 * std::sqrt(product));
+  rig.memory = block.fixed + static_cast<std::uint64_t>(room * std::sqrt(product));
   rig.run();
   EXPECT_TRUE(rig.outcome) << rig.refusal.value_or("");
   return rig.outcome.value_or(Outcome());
@@ -38,6 +38,15 @@ TEST(BandedPlan, RecomputesOnceWhereDenseCheckpointsWouldNotFit) {
   EXPECT_EQ(tight.digest, ample.digest);
   EXPECT_TRUE(tight.recoveries.empty());
   EXPECT_LT(tight.effort.dense_cell_steps, ample.effort.dense_cell_steps * 102 / 100);
+}
+
+/// Sending all ghosts again would take half as many bytes more.
+TEST(BandedPlan, GivesWhatItSparesToTheGhostCache) {
+  const Outcome ample = outcome_of(bar, 2);
+  const Outcome tight = run_tightly(JobKind::gradient, 2.6);
+  EXPECT_EQ(tight.digest, ample.digest);
+  EXPECT_TRUE(tight.recoveries.empty());
+  EXPECT_LT(tight.effort.ghost_bytes, ample.effort.ghost_bytes * 11 / 10);
 }
 
 TEST(BandedPlan, IsGivenUpOnceIfTheCheckpointsAreLarge) {
