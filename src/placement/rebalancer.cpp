@@ -87,7 +87,7 @@ void Rebalancer::follow_jobs() {
 }
 
 /// Small jobs are neither moved nor counted: they are over before a move would pay. But they
-/// may outlast a notice, so they do leave a node that drains.
+/// may outlast a notice or be held up, so they do leave a node that drains or is slow.
 int Rebalancer::look_around() {
   std::vector<LiveJob*> movable;
   count_walk(live_jobs_, 3);
@@ -95,8 +95,9 @@ int Rebalancer::look_around() {
     return members_.find(node)->state() == Member::State::draining;
   };
   for (auto& [id, live] : live_jobs_) {
+    const bool lasts = !is_small(live) || live.run.seconds > small_core_seconds;
     if (live.can_yield() && !live.move.is_asked() &&
-        (!is_small(live) || std::ranges::any_of(live.run.placement.nodes, drains)))
+        (lasts || std::ranges::any_of(live.run.placement.nodes, drains)))
       movable.push_back(&live);
   }
   if (movable.empty()) return 0;
