@@ -89,6 +89,7 @@ Batch Evaluator::batch() const {
 bool Evaluator::films() const {
   const JobKind kind = assignment_.job.kind;
   if (kind == JobKind::fit) return state_.fit.is_in<saves::Filming>();
+  if (std::cmp_less(state_.evaluations, assignment_.job.samples.list.size())) return false;
   return kind != JobKind::verify && problem_.frame_count() > 0;
 }
 

@@ -3,6 +3,7 @@
 #include "base/fingerprint.hpp"
 #include "base/planted.hpp"
 #include "driver/bounded_gradient.hpp"
+#include "driver/predictor.hpp"
 #include "halo/exchange.hpp"
 #include "model/observables/names.hpp"
 
@@ -38,6 +39,7 @@ Routine Program::run() {
 Routine Program::evaluate_once() {
   const JobKind kind = runner_.assignment.job.kind;
   const model::Problem& problem = runner_.problem;
+  co_await run_samples(runner_);
   Routine run =
       kind == JobKind::gradient ? evaluate_within_bound(runner_) : runner_.evaluate(false);
   co_await run;
@@ -50,6 +52,7 @@ Routine Program::evaluate_once() {
   }
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat)
     std::ranges::move(gradients_of_beat(problem, beat), std::back_inserter(outputs));
+  co_await take_intervals(runner_, outputs);
   co_await runner_.finish(std::move(outputs));
 }
 
@@ -89,7 +92,11 @@ double Program::fraction_done(std::uint64_t cell_steps) const {
   const std::uint64_t planned = planned_cell_steps();
   const auto left = static_cast<double>(planned - std::min(planned, cell_steps));
   const double run = 1 - left / static_cast<double>(evaluation_cell_steps());
-  return fit_ ? fit_->fraction(run) : run;
+  if (fit_) return fit_->fraction(run);
+  const auto samples = static_cast<double>(runner_.assignment.job.samples.list.size());
+  if (samples == 0) return run;
+  const double under_way = runner_.state.evaluation.prepared ? run : 0;
+  return (runner_.state.evaluations + under_way) / (samples + 1);
 }
 
 }  // namespace adhex::driver

@@ -44,8 +44,10 @@ constexpr double least_shown = 500;
 /// Of the residuals' variance. With many points, the regulariser's bias alone gives less.
 constexpr double least_share_saved = 0.01;
 
+/// A field's flatness counts as that of so many slopes. See journal/intervals.md.
+constexpr double independent_slopes = 20;
+
 constexpr int terms = bearing_terms;
-constexpr int along_fibre = terms - 1;
 constexpr Factors isotropic{1, 1, 1};
 
 /// A bin's sums over its cells that have a front.
@@ -90,10 +92,6 @@ double square_in(const FactorMatrix& matrix, const Factors& factors) {
   return square;
 }
 
-int long_axes(const Grid& grid) {
-  return static_cast<int>(std::ranges::count_if(grid.shape, [](int cells) { return cells > 1; }));
-}
-
 Box bins_of(const Grid& grid, Index bin) {
   Box bins;
   for (int axis = 0; axis < 3; ++axis) bins.hi[axis] = (grid.shape[axis] - 1) / bin[axis] + 1;
@@ -106,26 +104,6 @@ std::size_t place_of(Index bin, const Box& bins) {
 
 double factor_in(const Bin& bin, const Factors& factors) {
   return std::inner_product(factors.begin(), factors.end(), bin.begin() + first_term, 0.0);
-}
-
-/// Of a symmetric matrix. The terms add up to 1, and some tissue has no bearing along an axis, so a
-/// slight ridge holds what no bin shows.
-Factors solution_of(FactorMatrix matrix, Factors right) {
-  constexpr double ridge = 1e-6;
-  double trace = 0;
-  for (int i = 0; i < terms; ++i) trace += matrix[i][i];
-  if (!(trace > 0)) return {};
-  for (int i = 0; i < terms; ++i) matrix[i][i] += ridge * trace;
-  for (int pivot = 0; pivot < terms; ++pivot) {
-    for (int row = 0; row < terms; ++row) {
-      if (row == pivot) continue;
-      const double factor = matrix[row][pivot] / matrix[pivot][pivot];
-      for (int i = 0; i < terms; ++i) matrix[row][i] -= factor * matrix[pivot][i];
-      right[row] -= factor * right[pivot];
-    }
-  }
-  for (int i = 0; i < terms; ++i) right[i] /= matrix[i][i];
-  return right;
 }
 
 /// A bin's means, and their slopes by the radius towards the next bins.
@@ -167,10 +145,10 @@ std::vector<Patch> patches_of(const Values& sums, const Grid& grid, double radiu
   return patches;
 }
 
-/// One step of reweighted least squares towards the least variation.
-Factors flatter_than(const Factors& factors, const std::vector<Patch>& patches) {
-  FactorMatrix matrix{};
-  Factors right{};
+/// The quadratic that touches the patches' summed variation from above, at these factors.
+Likelihood reweighted(const Factors& factors, const std::vector<Patch>& patches) {
+  Likelihood sums;
+  auto& [matrix, right] = sums;
   for (const Patch& patch : patches) {
     const double weight = patch.cells / patch.variation(factors);
     for (const Bin& slope : patch.slopes) {
@@ -181,7 +159,17 @@ Factors flatter_than(const Factors& factors, const std::vector<Patch>& patches) 
       }
     }
   }
-  return solution_of(matrix, right);
+  return sums;
+}
+
+/// The factors with the least variation, by reweighted least squares.
+Factors flattest(const std::vector<Patch>& patches) {
+  Factors best{};
+  for (int step = 0; step < reweightings; ++step) {
+    const auto [matrix, right] = reweighted(best, patches);
+    best = solution_of(matrix, right);
+  }
+  return best;
 }
 
 double mean_over(const std::vector<Patch>& patches, const auto& value_of) {
@@ -218,6 +206,29 @@ std::vector<Factors> far_rivals(const Grid& grid, bool has_fibres) {
 }
 
 }  // namespace
+
+int long_axes(const Grid& grid) {
+  return static_cast<int>(std::ranges::count_if(grid.shape, [](int cells) { return cells > 1; }));
+}
+
+// The terms add up to 1, and some tissue has no bearing along an axis.
+Factors solution_of(FactorMatrix matrix, Factors right) {
+  constexpr double ridge = 1e-6;
+  double trace = 0;
+  for (int i = 0; i < terms; ++i) trace += matrix[i][i];
+  if (!(trace > 0)) return {};
+  for (int i = 0; i < terms; ++i) matrix[i][i] += ridge * trace;
+  for (int pivot = 0; pivot < terms; ++pivot) {
+    for (int row = 0; row < terms; ++row) {
+      if (row == pivot) continue;
+      const double factor = matrix[row][pivot] / matrix[pivot][pivot];
+      for (int i = 0; i < terms; ++i) matrix[row][i] -= factor * matrix[pivot][i];
+      right[row] -= factor * right[pivot];
+    }
+  }
+  for (int i = 0; i < terms; ++i) right[i] /= matrix[i][i];
+  return right;
+}
 
 Index bearing_bin(const Grid& grid, double radius) {
   constexpr double growth = 1.25;
@@ -301,8 +312,7 @@ Standing FlatterRivals::standing(const CloserRivals& by_residuals) const {
       return apart * apart;
     });
   };
-  Factors best{};
-  for (int step = 0; step < reweightings; ++step) best = flatter_than(best, patches);
+  const Factors best = flattest(patches);
   const double mean = mean_over(patches, [&](const Patch& at) { return factor_in(at.mean, best); });
   const double spread = std::sqrt(mean_square(best, mean));
   const double own = variation({});
@@ -322,6 +332,38 @@ Standing FlatterRivals::standing(const CloserRivals& by_residuals) const {
   const bool has_fibres = products_[along_fibre][along_fibre] > 0;
   return std::ranges::any_of(far_rivals(grid_, has_fibres), does_as_well) ? Standing::unseen
                                                                           : Standing::ruled_out;
+}
+
+Likelihood FlatterRivals::likelihood() const {
+  if (sums_.empty()) return {};
+  const std::vector<Patch> patches = patches_of(sums_, grid_, radius_);
+  if (patches.empty()) return {};
+  const Factors best = flattest(patches);
+  double variation = 0;
+  for (const Patch& patch : patches) variation += patch.cells * patch.variation(best);
+  Likelihood found = reweighted(best, patches);
+  for (int i = 0; i < terms; ++i) {
+    found.pull[i] *= independent_slopes / variation;
+    for (double& part : found.precision[i]) part *= independent_slopes / variation;
+  }
+  return found;
+}
+
+FactorMatrix FlatterRivals::crossing(double times) const {
+  FactorMatrix between = products_;
+  double cells = 0;
+  for (std::size_t bin = 0; bin < sums_.size(); bin += bin_sums) {
+    cells += sums_[bin + count];
+    for (int i = 0; i < terms && sums_[bin + count] > 0; ++i) {
+      for (int j = 0; j < terms; ++j)
+        between[i][j] -=
+            sums_[bin + first_term + i] * sums_[bin + first_term + j] / sums_[bin + count];
+    }
+  }
+  for (Factors& row : between) {
+    for (double& part : row) part *= cells > 0 ? times / cells : 0;
+  }
+  return between;
 }
 
 // Each beat has an offset of its own, so the sums count from their means.
@@ -348,6 +390,22 @@ bool CloserRivals::would_show(const Factors& rival) const {
   for (int i = 0; i < terms; ++i) with_all += rival[i] * product_of(matrix_[i], isotropic);
   // Times go as the conductivity to the power -1/2.
   return of_all > 0 && (square_in(matrix_, rival) - with_all * with_all / of_all) / 4 > least_shown;
+}
+
+// Times go as the conductivity to the power -1/2.
+double CloserRivals::precision_of_level() const { return square_in(matrix_, isotropic) / 4; }
+
+Likelihood CloserRivals::likelihood() const {
+  const double of_all = square_in(matrix_, isotropic);
+  if (!(of_all > 0)) return {};
+  Likelihood found;
+  for (int i = 0; i < terms; ++i) {
+    const double share = product_of(matrix_[i], isotropic) / of_all;
+    found.pull[i] = (right_[i] - share * product_of(right_, isotropic)) / 2;
+    for (int j = 0; j < terms; ++j)
+      found.precision[i][j] = (matrix_[i][j] - share * product_of(matrix_[j], isotropic)) / 4;
+  }
+  return found;
 }
 
 // What a change of all speeds would save is no part of an anisotropy's.

@@ -21,6 +21,9 @@ namespace adhex::fit {
 
 class Registers;
 
+/// Those with more than one cell.
+int long_axes(const Grid& grid);
+
 /// The SumBearings::bin for tissue of this Extent::radius.
 Index bearing_bin(const Grid& grid, double radius);
 
@@ -41,8 +44,18 @@ enum class Standing : std::uint8_t {
 /// The parts of C: the six products of the bearing's parts, and its square along the given fibre,
 /// which stands for a wrong ratio of conductivities.
 inline constexpr int bearing_terms = 7;
+inline constexpr int along_fibre = bearing_terms - 1;
 using Factors = std::array<double, bearing_terms>;
 using FactorMatrix = std::array<Factors, bearing_terms>;
+
+/// Of a symmetric matrix. A slight ridge holds what it does not show.
+Factors solution_of(FactorMatrix matrix, Factors right);
+
+/// The logarithm of the odds of a rival C is about pull . C - C' precision C / 2.
+struct Likelihood {
+  FactorMatrix precision{};
+  Factors pull{};
+};
 
 /// The rivals of a fit to beats that may cross, by its residuals.
 class CloserRivals {
@@ -53,6 +66,9 @@ class CloserRivals {
   Standing standing(const Grid& grid) const;
   /// Whether the points are many and exact enough to show this one, if the beats cross.
   bool would_show(const Factors& rival) const;
+  /// With the field as it is, but for its level.
+  Likelihood likelihood() const;
+  double precision_of_level() const;
 
  private:
   double points_ = 0;
@@ -69,6 +85,9 @@ class FlatterRivals {
   /// `sums` are those of a SumBearings.
   void add_beat(const Values& sums);
   Standing standing(const CloserRivals& by_residuals) const;
+  Likelihood likelihood() const;
+  /// `times` the mean square by which a rival's factors differ between the beats.
+  FactorMatrix crossing(double times) const;
 
  private:
   const Grid& grid_;

@@ -1,6 +1,7 @@
 // Arithmetic on registers, cell by cell. Trust and error bars are made of it, and of blurs.
 #pragma once
 
+#include <cmath>
 #include <string>
 #include <variant>
 #include <vector>
@@ -55,6 +56,19 @@ struct Map {
 
 inline double seeded_sign(std::uint64_t seed, std::uint64_t place) {
   return seeded_uniform(seed, place) < 0 ? -1 : 1;
+}
+
+/// A Walsh function of the member. Over each 8 members those from 1 to 7 have a mean of 0 and don't
+/// correlate, and over 16 so do those up to 15. Random numbers would need far more members.
+inline double balanced_sign(int member, int function) {
+  return std::popcount(static_cast<unsigned>(member & function)) % 2 == 0 ? 1 : -1;
+}
+
+/// About normal with a deviation of 1, and never beyond 3.5.
+inline double seeded_normal(std::uint64_t seed, std::uint64_t place) {
+  double sum = 0;
+  for (std::uint64_t part = 0; part < 4; ++part) sum += seeded_uniform(seed, 4 * place + part);
+  return sum * std::sqrt(0.75);
 }
 
 /// Writes the seeded_sign() of each cell's place in the grid.

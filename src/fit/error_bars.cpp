@@ -24,7 +24,7 @@ const std::string scratch = "bar.scratch";
 
 /// The blur of the squares makes a member count as about three. Regions have none.
 double quantile_for(int members, const Settings& settings) {
-  return 1.645 * widening_for(settings.regions > 0 ? members : 3 * members);
+  return normal_quantile * widening_for(settings.regions > 0 ? members : 3 * members);
 }
 
 /// Sums a register times another.
@@ -66,8 +66,8 @@ double ErrorBar::unseen_error() const {
   return std::max(unseen_gain * texture_.deviation, least_unseen_error);
 }
 
-std::string ErrorBar::truth_name(int member) const {
-  return fmt::format("bar.truth.{}.{}", unknown_.name, member);
+std::string truth_name(const Unknown& unknown, int member) {
+  return fmt::format("bar.truth.{}.{}", unknown.name, member);
 }
 
 std::string ErrorBar::squares_name(int members) const {
@@ -115,7 +115,7 @@ void ErrorBar::take_detail(std::span<const double> sums) {
 }
 
 AnyOps ErrorBar::draw_detail(int member) const {
-  AnyOps ops{Scatter{solution_name, Digest::key(truth_name(member))}};
+  AnyOps ops{Scatter{solution_name, Digest::key(truth_name(unknown_, member))}};
   ops.emplace_back(Blur{texture_.length});
   ops.insert(ops.end(), {SumRegions{solution_name}, products(solution_name, solution_name)});
   return ops;
@@ -130,15 +130,16 @@ AnyOps ErrorBar::plant(int member, std::span<const double> sums) const {
   const double shift = settings_.unknowns.size() > 1 ? sign * unseen_error() : 0;
   return {TakeLevels{unknown_, level},
           Combine{level, {{1, level}, {factor, solution_name}}, shift - factor * sums[0] / sums[1]},
-          drop_smoother(), Expand{unknown_}, TakeLevels{unknown_, truth_name(member)}};
+          drop_smoother(), Expand{unknown_}, TakeLevels{unknown_, truth_name(unknown_, member)}};
 }
 
 AnyOps ErrorBar::add_error(int member) const {
   Combine sum{squares_name(member + 1), {{1, scratch}}};
   if (member > 0) sum.multiples.push_back({1, squares_name(member)});
-  return {TakeLevels{unknown_, scratch}, Combine{scratch, {{1, scratch}, {-1, truth_name(member)}}},
+  return {TakeLevels{unknown_, scratch},
+          Combine{scratch, {{1, scratch}, {-1, truth_name(unknown_, member)}}},
           Map{Map::square, scratch}, sum,
-          Drop{{scratch, truth_name(member), squares_name(member)}}};
+          Drop{{scratch, truth_name(unknown_, member), squares_name(member)}}};
 }
 
 // A fit carries the field on into unseen tissue, where a member's truth then agrees with it.

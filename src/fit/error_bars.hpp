@@ -14,7 +14,7 @@ inline constexpr int default_members = 12;
 inline constexpr int least_members = 4;
 inline constexpr int most_members = 200;
 
-/// The outputs with the ends of a parameter's 90% interval.
+/// The outputs with the ends of a parameter's or an output's 90% interval.
 inline std::string low_name(const std::string& parameter) { return parameter + "_low"; }
 inline std::string high_name(const std::string& parameter) { return parameter + "_high"; }
 
@@ -32,8 +32,14 @@ void share_textures(std::span<Texture> textures);
 /// Whether a search ended while it still gained so much that its members' truths are too plain.
 bool ended_early(std::span<const Iteration> history, bool converged, int most_iterations);
 
+/// The normal distribution's, at 95%.
+inline constexpr double normal_quantile = 1.645;
+
 /// Student's t at 95% over the normal distribution's, for a deviation that so many numbers give.
 double widening_for(double degrees_of_freedom);
+
+/// The kept register with a member's truth.
+std::string truth_name(const Unknown& unknown, int member);
 
 /// The ops for one unknown that is no fibre. A take_ function takes the sums of the ops before it.
 class ErrorBar {
@@ -54,8 +60,7 @@ class ErrorBar {
   /// Once the targets are what the member has found.
   AnyOps add_error(int member) const;
 
-  /// The kept registers: a member's truth, and the squared errors of so many members.
-  std::string truth_name(int member) const;
+  /// The kept register with the squared errors of so many members.
   std::string squares_name(int members) const;
 
   /// Writes each target's low_name() and high_name(). It needs the fitted targets, and spoils them.

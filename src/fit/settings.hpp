@@ -76,6 +76,13 @@ struct RecoveryPlan {
   ADHEX_FIELDS(conducts_apart, has_waveforms, scans_level)
 };
 
+/// What a fit that writes samples needs to know. See sampler.hpp.
+struct Sampling {
+  bool has_error_bars = false;
+  bool is_isotropic = false;  ///< Whether the first guess has one conductivity in all directions.
+  ADHEX_FIELDS(has_error_bars, is_isotropic)
+};
+
 struct Settings {
   std::vector<Unknown> unknowns;
   int iterations = 50;
@@ -108,15 +115,19 @@ struct Settings {
   std::optional<double> tolerance;       ///< Of its trial steps, if it is not the default.
   bool fields_first = false;             ///< Whether whole fields move before the sites' starts do.
   std::optional<RecoveryPlan> recovery;  ///< A fit that was stored before 0.6.0 has none.
+  std::optional<Sampling> sampling;      ///< If set, each of the `members` gives a sample.
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
                timed_beats, blur, noise, coarse, planted, sources, members, grain, inside,
-               weighs_traces, smoothings, tolerance, fields_first, recovery)
+               weighs_traces, smoothings, tolerance, fields_first, recovery, sampling)
   /// Whether the recordings are dense enough to show more than the coarse grid holds.
   bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
   /// Nothing if the trial steps have the job's own.
   std::optional<double> trial_tolerance(double of_job) const;
   /// As for a Beat.
-  std::uint32_t unwritten_fields() const { return recovery ? 0 : 1 + unwritten_before_recovery(); }
+  std::uint32_t unwritten_fields() const {
+    if (sampling) return 0;
+    return recovery ? 1 : 2 + unwritten_before_recovery();
+  }
   std::uint32_t unwritten_before_recovery() const {
     if (fields_first) return 0;
     if (tolerance) return 1;

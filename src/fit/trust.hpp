@@ -17,11 +17,12 @@
 
 #include "fit/cell_op.hpp"
 #include "fit/optimiser.hpp"
+#include "fit/sample_op.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::fit {
 
-using AnyOp = std::variant<FieldOp, CellOp>;
+using AnyOp = std::variant<FieldOp, CellOp, SampleOp>;
 using AnyOps = std::vector<AnyOp>;
 
 inline const char* const trust_name = "trust";

@@ -226,6 +226,13 @@ struct EarlierSource {
   Point center() const { return {numbers[0], numbers[1], numbers[2]}; }
 };
 
+/// What a forward job takes for its intervals, from the fit that it continues.
+struct TakenSamples {
+  fit::Samples of_fit;
+  std::map<std::string, FieldSpec> arrays;
+  std::map<SourcePlace, EarlierSource> sources;  ///< All of that fit's, which each sample moves.
+};
+
 struct FitSpec {
   bool bounds_step = false;  ///< Whether the job is no fit, and takes its step from the bounds.
   /// Whether it continues a fit to signals that had reached its last stage of smoothing.
@@ -248,7 +255,8 @@ struct FitSpec {
   /// The earlier fit's sources, by the places of this job's stimuli. Found ones come after those.
   std::map<SourcePlace, EarlierSource> continued_sources;
   std::vector<std::string> unfitted;  ///< The earlier fit's fields that it takes, and does not fit.
-  std::vector<std::string> notes;     ///< On what it takes from that fit.
+  TakenSamples samples;
+  std::vector<std::string> notes;  ///< On what it takes from that fit.
   /// The bounds within which those of them that are cells' parameters were fitted.
   std::map<std::string, std::array<double, 2>> earlier_bounds;
   bool quadratic = false;  ///< Whether the file names the regulariser "smoothness".

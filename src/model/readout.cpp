@@ -47,8 +47,16 @@ std::vector<std::string> differentiated_states(const Problem& problem, int beat)
   return names_of_states(initial_name, states->differentiated, beat);
 }
 
+std::string_view sampled_output(std::string_view array) {
+  for (const std::string_view end : {"_low", "_high", "_mean"}) {
+    if (array.ends_with(end)) return array.substr(0, array.size() - end.size());
+  }
+  return array;
+}
+
 // All such names end in their beat's number.
 std::optional<BeatArray> beat_array(const Problem& problem, std::string_view array) {
+  array = sampled_output(array);
   const std::string_view digits = array.substr(array.find_last_not_of("0123456789") + 1);
   int number = -1;
   std::from_chars(digits.begin(), digits.end(), number);

@@ -41,6 +41,10 @@ std::vector<std::string> readout_names(const Problem& problem, int beat);
 /// The inputs with the beat's initial states whose gradient is wanted.
 std::vector<std::string> differentiated_states(const Problem& problem, int beat);
 
+/// The output of which this array has the samples' mean or an end of their interval, or else
+/// itself.
+std::string_view sampled_output(std::string_view array);
+
 /// A sampled output of a beat, or the recording or the cotangent that goes with it.
 struct BeatArray {
   const Observable* of;

@@ -64,7 +64,7 @@ bool has_a_stem(const std::string& name) {
 /// `fields` are all that a fit may find.
 bool is_taken(const std::string& name, const NameSet& fields) {
   static const NameSet whole = whole_names();
-  if (whole.contains(name) || has_a_stem(name)) return true;
+  if (whole.contains(name) || has_a_stem(name) || fit::is_sample_name(name)) return true;
   for (const std::string& field : fields) {
     if (name == fit::low_name(field) || name == fit::high_name(field)) return true;
   }

@@ -64,7 +64,7 @@ double evaluations(const Job& job) {
     const double search = 1.2 * job.fit.iterations + 1;
     return search * (1 + job.fit.members) + fit::probes_after(job.fit.iterations);
   }
-  return job.kind == JobKind::verify ? 4 : 1;
+  return job.kind == JobKind::verify ? 4 : 1 + static_cast<double>(job.samples.list.size());
 }
 
 Demand demand_of(const Job& job, Awake guess, std::optional<Awake> measured) {

@@ -204,7 +204,8 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   const std::uint64_t for_starts = searches_again ? wanted + 3 * job.fit.inside.size() : 0;
   const bool adds_widely = equation.info().wide_adjoint && problem.beats.size() > 1 &&
                            (job.kind == JobKind::gradient || job.kind == JobKind::verify);
-  const std::uint64_t outputs = readouts + (adds_widely ? 2 : 1) * wanted + for_ending + for_starts;
+  const std::uint64_t outputs =
+      readouts + (adds_widely ? 2 : 1) * wanted + for_ending + for_starts + fields_for_samples(job);
   const std::uint64_t kept = job.kind == JobKind::fit ? fit::most_registers(job.fit) : 0;
 
   const std::uint64_t geometry =
@@ -372,6 +373,18 @@ double estimated_seconds(const Job& job, const model::BlockInfo& block) {
 const model::Parameter* gauged_conductivity(const Job& job) {
   const bool is_bounded = job.kind == JobKind::gradient || job.kind == JobKind::verify;
   return is_bounded ? model::second_conductivity(job.problem) : nullptr;
+}
+
+// A sample's tissue is held twice while it stands in. An output has three sums, which become its
+// interval.
+std::size_t fields_for_samples(const Job& job) {
+  if (job.fit.sampling) {
+    const std::vector<fit::Change> changes = fit::changes_of(job.fit.unknowns);
+    return sample_names(changes, job.fit.members).size() + 2 * varied_parameters(changes).size();
+  }
+  if (job.samples.list.empty()) return 0;
+  return 3 * (job.problem.beats.size() + model::further_fields(job.problem)) +
+         2 * varied_parameters(job.samples.changes).size();
 }
 
 std::size_t gradient_fields(const Job& job) {

@@ -24,6 +24,8 @@ inline std::uint64_t less(std::uint64_t bytes, std::uint64_t by) {
 const model::Parameter* gauged_conductivity(const Job& job);
 /// The parameters whose gradients the job computes, with that one.
 std::size_t gradient_fields(const Job& job);
+/// Those that a fit holds to draw samples, or a prediction to run them, beside its inputs.
+std::size_t fields_for_samples(const Job& job);
 
 /// The bytes that a block holds, or several.
 struct MemoryNeeds {

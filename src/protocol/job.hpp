@@ -10,6 +10,7 @@
 #include "base/hash.hpp"
 #include "base/numerics.hpp"
 #include "fit/optimiser.hpp"
+#include "fit/samples.hpp"
 #include "model/problem.hpp"
 #include "protocol/doubt.hpp"
 #include "protocol/speed_curve.hpp"
@@ -69,14 +70,16 @@ struct Job {
   std::string owner;
   /// For each block, to plan its memory. Empty if it has no lists, or is from an earlier release.
   std::vector<ListSizes> lists;
+  fit::Samples samples;  ///< Those of the fit that a forward job continues.
   ADHEX_FIELDS(kind, problem, fit, resources, inputs, larchmont_seed, label, numerics, notes,
-               accepted, provenance, owner, lists)
+               accepted, provenance, owner, lists, samples)
   /// A job that accepts nothing keeps the checksum by which a stored key knows it.
   std::uint32_t unwritten_fields() const {
-    if (!lists.empty()) return 0;
-    if (!owner.empty()) return 1;
-    if (!provenance.release.empty()) return 2;
-    return accepted.empty() ? 4 : 3;
+    if (!samples.list.empty()) return 0;
+    if (!lists.empty()) return 1;
+    if (!owner.empty()) return 2;
+    if (!provenance.release.empty()) return 3;
+    return accepted.empty() ? 5 : 4;
   }
 };
 

@@ -42,10 +42,10 @@ std::uint64_t output_bytes(const Job& job) {
     }
     if (beat.timed()) readouts += field;
   }
-  if (job.kind == JobKind::forward) return readouts;
+  if (job.kind == JobKind::forward) return (job.samples.list.empty() ? 1 : 4) * readouts;
   const std::uint64_t wanted = gradient_fields(job);
   const std::uint64_t iterates = job.kind == JobKind::fit ? iterates_of(job.fit) : 0;
-  return wanted * field + std::max(readouts, iterates * field);
+  return (wanted + fields_for_samples(job)) * field + std::max(readouts, iterates * field);
 }
 
 /// For each block that has receivers, the bytes of their traces.

@@ -20,6 +20,11 @@ Digest Outcome::digest_of_numbers() const {
   sum.add(Digest::key("loss"), 0, loss);
   const Values& sources = history.empty() ? source_gradient : history.back().sources;
   for (std::size_t i = 0; i < sources.size(); ++i) sum.add(Digest::key("sources"), i, sources[i]);
+  std::size_t place = 0;
+  for (const fit::Sample& sample : samples) {
+    for (const double factor : sample.skew) sum.add(Digest::key("samples"), place++, factor);
+    for (const double number : sample.sources) sum.add(Digest::key("samples"), place++, number);
+  }
   return sum;
 }
 

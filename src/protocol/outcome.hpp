@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "fit/beat_outcome.hpp"
+#include "fit/samples.hpp"
 #include "protocol/piece.hpp"
 #include "schedule/segments.hpp"
 #include "sweep/receipt.hpp"
@@ -165,10 +166,11 @@ struct Outcome {
   std::map<std::string, Digest> digests;
   /// Of beats that did not change to a dense run: in the usual band, or densely once more.
   std::uint32_t other_reruns = 0;
+  std::vector<fit::Sample> samples;  ///< A fit's.
   ADHEX_FIELDS(loss, misfit, beats, digest, manifest, outputs, saved, seconds, load_seconds,
                receipt, effort, recoveries, history, verdict, checks, computed_cells, nodes,
                threads, dense_reruns, field_errors, source_gradient, timeline, digests,
-               other_reruns)
+               other_reruns, samples)
 
   /// How often a beat was computed again to keep the bound.
   std::uint32_t reruns() const { return dense_reruns + other_reruns; }

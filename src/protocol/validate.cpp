@@ -385,6 +385,32 @@ void validate_unknown(const fit::Unknown& unknown, const fit::Settings& settings
   positive("the distance between two bounds", unknown.bounds[1] - unknown.bounds[0]);
 }
 
+/// What samples vary must be fields, and a sample's sources take the place of the job's.
+void validate_samples(const Job& job) {
+  const std::vector<fit::Change> changes =
+      job.fit.sampling ? fit::changes_of(job.fit.unknowns) : job.samples.changes;
+  if (changes.empty() && job.samples.list.empty()) return;
+  const bool draws = job.kind == JobKind::fit && job.fit.sampling && job.samples.list.empty();
+  if (equation_of(job.problem).scalar_cell() == nullptr ||
+      !(draws || (job.kind == JobKind::forward && !job.fit.sampling)))
+    bad_input("only a cardiac fit draws samples, and only a forward job runs them");
+  for (const fit::Change& change : changes) validate_unknown(change.unknown, job.fit);
+  for (const std::string& name : varied_parameters(changes)) {
+    const auto found = std::ranges::find(job.problem.parameters, name, &model::Parameter::name);
+    if (found == job.problem.parameters.end() || found->uniform)
+      bad_input("samples vary {}, which must be a field", name);
+  }
+  if (draws) return within("the number of samples", job.fit.members, 1, fit::most_samples);
+  const auto count = static_cast<int>(job.samples.list.size());
+  within("the number of samples", count, 2, fit::most_samples);
+  finite("a sample", job.samples);
+  for (const std::string& name : sample_names(changes, count)) require_input(job, name);
+  for (const fit::Sample& sample : job.samples.list) {
+    if (sample.sources.size() != numbers_of(job.problem).size())
+      bad_input("a sample's sources are not those of the job's beats");
+  }
+}
+
 void validate_fit(const Job& job) {
   within("the number of iterations", job.fit.iterations, 0, limits::iterations);
   within("the number of regions", job.fit.regions, 0, limits::regions);
@@ -481,6 +507,7 @@ void validate(const Job& job) {
       bad_input("the job's tolerance is out of range");
   }
   if (job.kind == JobKind::fit) validate_fit(job);
+  validate_samples(job);
   validate_size(job);
 }
 

@@ -41,8 +41,9 @@ struct Ending {
   /// By how many variances of the noise its signals would fit better with a filter that it lacks.
   double filter_saving = 0;
   bool may_be_window = false;  ///< Whether too few points lie at a sheet's walls to show them.
+  std::vector<fit::Sample> samples;  ///< Those that its ensemble has drawn so far.
   ADHEX_FIELDS(history, verdict, beats, set_aside, reading, radius, loss, ended_early, shows_level,
-               was_held_back, has_weak_site, has_rival, filter_saving, may_be_window)
+               was_held_back, has_weak_site, has_rival, filter_saving, may_be_window, samples)
 };
 
 /// One of a beat's several stimuli, which failed or nearly so in an evaluation.
@@ -66,7 +67,8 @@ using SiteNumber = std::pair<int, int>;  ///< A beat, and one of its stimuli.
 struct Ensemble {
   std::vector<fit::Texture> textures;  ///< For each unknown.
   int members = 0;                     ///< Finished ones.
-  ADHEX_FIELDS(textures, members)
+  fit::Factors skew{};                 ///< The next one's, if it gives a sample.
+  ADHEX_FIELDS(textures, members, skew)
 };
 
 // The phases, in their order.

@@ -22,6 +22,7 @@
 #include "setup/cutters/lead_constants.hpp"
 #include "setup/cutters/parameters.hpp"
 #include "setup/cutters/regions.hpp"
+#include "setup/cutters/samples.hpp"
 #include "setup/cutters/time_step.hpp"
 #include "setup/doubts/heart.hpp"
 #include "setup/doubts/stencil_survey.hpp"
@@ -100,7 +101,7 @@ class Preparation {
     parameters_->bound_scale([this](const auto& visit) { for_each_block(visit); });
     if (!is_heart_tissue()) stencil_.emplace(file_, shelf_, job_.problem);
     for_each_block([&](const Block& block) {
-      parameters_->find_stable_steps(block.cells, parameters_->cut(block));
+      cut_parameters(block);
       if (stencil_) stencil_->cut(block);
     });
     file_.time.dt.reset();
@@ -152,6 +153,7 @@ class Preparation {
     }
     if (file_.kind == JobKind::fit) job_.fit = file_.fit.settings;
     parameters_.emplace(file_, shelf_, job_);
+    samples_.emplace(file_, shelf_, job_.problem.grid);
   }
 
   void open_fields() {
@@ -209,9 +211,20 @@ class Preparation {
     });
   }
 
+  /// Returns the fields, padded.
+  Fields cut_parameters(const Block& block) {
+    Fields padded = parameters_->cut(block);
+    std::function<void(const Fields&)> examine;
+    if (examines_) {
+      examine = [&](const Fields& fields) { parameters_->find_stable_steps(block.cells, fields); };
+      examine(padded);
+    }
+    samples_->cut(block, padded, examine);
+    return padded;
+  }
+
   void cut_and_survey(const Block& block) {
-    const Fields padded = parameters_->cut(block);
-    if (examines_) parameters_->find_stable_steps(block.cells, padded);
+    const Fields padded = cut_parameters(block);
     std::map<std::string, Bytes> pieces;
     const auto keep = [&](const std::string& name, Bytes piece) {
       block.emit(name, pieces[name] = std::move(piece));
@@ -323,6 +336,12 @@ class Preparation {
     if (file_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
     const std::set<SourcePlace> continued = settle_sources(file_, beats_, job_, notes);
     if (file_.kind == JobKind::fit) settle_coarse_grid(file_, shelf_, mask_, job_, notes);
+    settle_samples(file_, job_, notes);
+    if (job_.fit.sampling) {
+      const Spread along = parameters_->spread("sigma_l");
+      const Spread across = parameters_->spread("sigma_t");
+      job_.fit.sampling->is_isotropic = along.least == across.least && along.most == across.most;
+    }
     measure_lists();
     hints_.clear();
     if (heart_) job_.provenance.appraisal = appraise_heart(file_, job_, beats_, *heart_, notes);
@@ -351,6 +370,7 @@ class Preparation {
   std::optional<Field> mask_;
   std::vector<Bytes> masks_;
   std::optional<ParameterCutter> parameters_;
+  std::optional<SampleCutter> samples_;
   std::optional<LeadCutter> leads_;
   std::optional<Hash> given_leads_;
   std::list<BeatCutter> beats_;
@@ -414,7 +434,10 @@ void cut_again(const JobFile& file, const Job& prepared, const PieceSink& sink) 
 PreparedWhole prepare_whole(const JobFile& file) {
   std::map<std::string, Bytes> pieces;
   const PieceSink keep = [&](InputPiece piece) { pieces[piece.name] = std::move(piece.bytes); };
-  Prepared prepared = run_preparation(file, keep, 0, true);
+  JobFile alone = file;
+  if (!std::exchange(alone.fit.samples, {}).arrays.empty())
+    alone.fit.notes.emplace_back("fit.continue_from: a reference run gives no intervals");
+  Prepared prepared = run_preparation(alone, keep, 0, true);
   return {std::move(prepared), std::move(pieces)};
 }
 

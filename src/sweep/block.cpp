@@ -468,6 +468,11 @@ Routine Block::run(const fit::CellOp& op) {
   co_return;
 }
 
+Routine Block::run(const fit::SampleOp& op) {
+  fit::apply(op, *cells_, registers_);
+  co_return;
+}
+
 Routine Block::run(const fit::FieldOp& op) {
   Fields padded;
   // The receipt names the exchange after the evaluation's last beat, whichever team ran that.

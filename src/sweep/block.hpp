@@ -56,6 +56,7 @@ class Block {
   Routine run(const SealFrames& op);
   Routine run(const fit::FieldOp& op);
   Routine run(const fit::CellOp& op);
+  Routine run(const fit::SampleOp& op);
   // In block_look.cpp.
   Routine run(const Look& op);
   // In block_recordings.cpp.

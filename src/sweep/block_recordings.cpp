@@ -49,8 +49,10 @@ Routine Block::rerecord_times(const Rerecord& op, model::Output kind) {
       constexpr double most_by_noise = 4;  // A wrong annotation stays one, and so does a misfit.
       const double residual = at.simulated + offset - at.observed;
       const double noise = at.weight > 0 ? op.noise[kind] / std::sqrt(at.weight) : 0;
+      const double sign = fit::seeded_sign(seed, at.point);
+      if (op.keeps_residuals) return errors.emplace_back(sign * noise - residual);
       const double size = std::abs(residual) > most_by_noise * noise ? residual : noise;
-      return errors.emplace_back(fit::seeded_sign(seed, at.point) * size);
+      return errors.emplace_back(sign * size);
     });
   }
   co_await outputs_->read_all_for(loss, names, times);
@@ -82,6 +84,7 @@ void Block::rerecord_waveforms(const Rerecord& op, const model::Observable& of) 
       if (std::isnan(recorded[i])) continue;
       const double size = op.sizes ? (*op.sizes)[of.kind()] : gain * fitted[i] - recorded[i];
       recorded[i] = gain * values[i] + fit::seeded_sign(seed, place) * size;
+      if (op.keeps_residuals) recorded[i] -= size;
     }
   });
   registers_[op.into[of.kind()]] = std::move(recorded);

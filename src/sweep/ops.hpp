@@ -14,6 +14,7 @@
 #include "fit/cell_op.hpp"
 #include "fit/field_op.hpp"
 #include "fit/optimiser.hpp"
+#include "fit/sample_op.hpp"
 #include "fit/screen.hpp"
 #include "model/band/equal_bits.hpp"
 #include "model/band/kinks.hpp"
@@ -301,7 +302,10 @@ struct Rerecord {
   std::optional<model::ByOutput<double>> sizes;
   /// Without `sizes`: the error of a time of weight 1, unless its residual is far greater.
   model::ByOutput<double> noise;
-  ADHEX_FIELDS(beat, seed, alignment, into, sizes, noise)
+  /// Whether those residuals stay in the recording too. It is then the true one, plus the errors
+  /// and all that the readout has changed by.
+  bool keeps_residuals = false;
+  ADHEX_FIELDS(beat, seed, alignment, into, sizes, noise, keeps_residuals)
 };
 
 /// Has copies of registers stand in for inputs, until the next Substitute or the epoch's end.
@@ -421,13 +425,13 @@ struct SealFrames {
   ADHEX_FIELDS(frames)
 };
 
-using Op =
-    std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct, Tangent, Dot,
-                 TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp, SetAside, Screen, Copy,
-                 Compare, Coarsen, OnGrid, Prolong, Anchor, Plant, Replace, SurveyCoarse,
-                 fit::CellOp, Restrict, Weigh, Rerecord, Substitute, CountReceivers, Look, Gauge,
-                 MeasureShared, MeasureSignals, ShiftTimes, SortArrivals, TakeTotals, FindPaths,
-                 CarryWeights, GaugePaths, SealFrames, MarkSite, Sharpen, UseRepolarisation>;
+using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Reverse, Direct,
+                        Tangent, Dot, TestExchange, HandOut, HandIn, Settle, Seal, fit::FieldOp,
+                        SetAside, Screen, Copy, Compare, Coarsen, OnGrid, Prolong, Anchor, Plant,
+                        Replace, SurveyCoarse, fit::CellOp, Restrict, Weigh, Rerecord, Substitute,
+                        CountReceivers, Look, Gauge, MeasureShared, MeasureSignals, ShiftTimes,
+                        SortArrivals, TakeTotals, FindPaths, CarryWeights, GaugePaths, SealFrames,
+                        MarkSite, Sharpen, UseRepolarisation, fit::SampleOp>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }

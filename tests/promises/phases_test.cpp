@@ -5,6 +5,7 @@
 #include "fit/coarse_grid.hpp"
 #include "fit/starts.hpp"
 #include "fit/trust.hpp"
+#include "model/sources.hpp"
 #include "promises/rig.hpp"
 #include "saves/checkpoint_plan.hpp"
 
@@ -103,6 +104,43 @@ CutJob fit_in_a_window() {
   return made;
 }
 
+/// It fits one factor, so its members have other conductivities and fibres in place of its inputs.
+CutJob with_samples(CutJob made) {
+  fit::Settings& settings = made.job.fit;
+  settings.unknowns = {{fit::scale_name, {"sigma_l", "sigma_t"}, {0.2, 1.05}}};
+  settings.sampling = {.has_error_bars = true};
+  return made;
+}
+
+/// Two beats with frames and signals, in three samples of the tissue and of a source.
+CutJob small_prediction() {
+  model::Stimulus site{.center = {0.6, 0.7, 0.3}, .radius = 1.3, .amplitude = 1};
+  site.smooth = {.duration = 2, .speed = 1, .edge = 0.25, .lo = {-9, -9, -9}, .hi = {9, 9, 9}};
+  CutJob made = cut({.grid = {{16, 12, 4}, {0.25, 0.27, 0.23}},
+                     .blocks = {2, 1, 1},
+                     .steps = 131,
+                     .kind = JobKind::forward,
+                     .beats = 2,
+                     .stimuli = {site},
+                     .resources = {.save_every = 40}});
+  Job& job = made.job;
+  place_sources(model::numbers_of(job.problem), job.problem);
+  job.problem.beats[1].frames = {40};
+  job.problem.signals = {.positions = {{1, 1, 3}}, .leads = {{"a", {{0, 1}}}}, .stride = 3};
+  for (model::Beat& beat : job.problem.beats) beat.signals.emplace();
+  job.samples.changes = {{{fit::scale_name, {"sigma_l", "sigma_t"}, {0.2, 2}}}};
+  for (int number = 0; number < 3; ++number) {
+    fit::Sample& sample = job.samples.list.emplace_back();
+    sample = {{0.1, -0.1, 0, 0.1 * number}, model::numbers_of(job.problem)};
+    sample.sources[0] += 0.1 * number;
+    for (const model::BlockInfo& block : job.problem.blocks) {
+      Hash& content = job.inputs[job.samples.changes[0].names(number)[0]].emplace_back();
+      replace_input(made, content, Values(block.cells, 0.7 + 0.1 * number));
+    }
+  }
+  return made;
+}
+
 template <class... Phases>
 std::set<std::size_t> numbers_of() {
   return {saves::FitPhase(Phases()).index()...};
@@ -152,6 +190,40 @@ TEST(Phases, AFitOnACoarseGridDoesToo) {
 TEST(Phases, AFitThatTriesAWindowDoesToo) {
   EXPECT_THAT(go_on_from_every_save(fit_in_a_window()),
               ::testing::IsSupersetOf(numbers_of<saves::TryingWindow, saves::FittingMember>()));
+}
+
+TEST(Phases, AFitThatDrawsSamplesDoesToo) {
+  for (const CutJob& job : {with_samples(small_fit(3)), with_samples(fit_on_a_coarse_grid())}) {
+    SCOPED_TRACE(job.job.fit.coarse ? "with a coarse grid" : "without");
+    EXPECT_THAT(go_on_from_every_save(job),
+                ::testing::IsSupersetOf(numbers_of<saves::PlantingMember, saves::FittingMember>()));
+    Rig rig(job, 1);
+    rig.run();
+    ASSERT_EQ(rig.outcome.value().samples.size(), 2U);
+    EXPECT_NE(rig.outcome->samples[0].skew, rig.outcome->samples[1].skew);
+    EXPECT_NE(rig.output("sample_0_scale_factor"), rig.output("sample_1_scale_factor"));
+  }
+}
+
+TEST(Phases, APredictionGoesOnFromEverySaveOfEachSample) {
+  go_on_from_every_save(small_prediction());
+}
+
+TEST(Phases, APredictionsIntervalsAreTheSameWithTwoTeamsAndLeaveItsOwnRunAlone) {
+  CutJob job = small_prediction();
+  Rig one(job, 1);
+  one.run();
+  Rig two(job, 4);
+  two.teams = 2;
+  two.assign();
+  two.run();
+  EXPECT_EQ(two.outcome.value().digest, one.outcome.value().digest);
+  job.job.samples = {};
+  Rig plain(job, 1);
+  plain.run();
+  for (const auto& [name, digest] : plain.outcome.value().digests)
+    EXPECT_EQ(one.outcome->digests.at(name), digest) << name;
+  EXPECT_NE(one.output_of_block("signals_1_low", 0), one.output_of_block("signals_1_high", 0));
 }
 
 TEST(Phases, TheChecksAreNotSavedOnDisksThatHaveNoRoomToSpare) {

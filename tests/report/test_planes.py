@@ -179,5 +179,12 @@ def test_what_is_only_the_guess_is_grey_and_is_left_out_of_the_table(browser: Ch
     velocity = np.load(out / "velocity_l.npy")[..., 0]
     assert float(cells[1].text) == pytest.approx(np.median(velocity[trusted]), abs=0.002)
     assert cells[4].text == f"{trusted.mean():.0%}; the rest is not trusted"
+    figure = Figure(browser, "Conduction velocity, m/s")
+    assert figure.each(".untrusted", "getComputedStyle(e).display") == ["none"]
+    browser.find_element("id", "untrusted").click()
+    assert figure.each(".untrusted", "getComputedStyle(e).display") == ["inline"]
+    shown = np.round(255 * figure.pixels(".untrusted image")[..., :3])
+    np.testing.assert_array_equal(shown[trusted], colours[trusted])
+    assert not (shown == 0xC4).all(axis=-1).any()
     width = np.load(out / "velocity_l_high.npy") - np.load(out / "velocity_l_low.npy")
     assert f"{width.max():.3g}" in Figure(browser, "Conduction velocity: the width").element.text

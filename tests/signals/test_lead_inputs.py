@@ -81,6 +81,17 @@ def test_the_report_draws_each_lead_over_its_recording(ecg, tmp_path):
     lines = re.findall(r'points="([^"]+)"', chart)
     assert len(lines) == 24
     assert lines[::2] == lines[1::2]
+    assert report.index("Signals") < report.index("its start, ms") < report.index("<h2>")
+    heights = np.array([point.split(",")[1] for point in lines[0].split()], float)
+    ticks = np.array(re.findall(r'y="(\S+)" dy="4">(\S+) mV', chart), float)
+    first = ticks[: len(ticks) // 3]
+    read = np.polyval(np.polyfit(*first.T, 1), heights)
+    np.testing.assert_allclose(read, 2 * ecg["I"], atol=0.002 * np.ptp(first[:, 1]))
+    ticks = np.array(re.findall(r'x="(\S+)" y="\S+">(\S+) ms', chart), float)
+    places = np.array([point.split(",")[0] for point in lines[0].split()], float)
+    times = np.polyval(np.polyfit(*ticks[: len(ticks) // 4].T, 1), places)
+    interval = job.keys["time"]["trace_interval"]
+    np.testing.assert_allclose(times, interval * np.arange(len(ecg)), atol=0.05)
 
 
 BAD = {

@@ -15,6 +15,8 @@ Routine check_rims(const Fitted& fitted);
 Routine check_walls(const Fitted& fitted);
 /// Causes other than the tissue: a filter, or another anisotropy.
 Routine try_rivals(const Fitted& fitted);
+/// It is no check. It replaces the anisotropy that a search had by a sample's: see fit/skews.hpp.
+Routine draw_skew(const Fitted& searched, int member, fit::Factors& skew);
 /// Halves the trust where a patch of recorded repolarisation is left unexplained.
 Routine doubt_flattened_patches(const Fitted& fitted);
 /// Takes all trust from fields whose level a fitted offset hides.

@@ -1,12 +1,14 @@
-// A fit's ensemble. See fit/error_bars.hpp.
+// A fit's ensemble. See fit/error_bars.hpp, and for its samples fit/sampler.hpp.
 //
 // The members run one after another, each as the fit itself did. While one searches, its truth's
 // recordings are kept, and stand in for the job's.
 #include <algorithm>
 #include <cmath>
 
-#include "driver/phases/fitted.hpp"
+#include "driver/phases/checks.hpp"
 #include "driver/phases/search.hpp"
+#include "fit/sampler.hpp"
+#include "model/parameter_names.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -33,6 +35,55 @@ std::vector<fit::ErrorBar> bars_of(const Fit& fit, saves::Ensemble& ensemble) {
   return bars;
 }
 
+/// Likewise. None unless the fit writes samples.
+std::vector<fit::Sampler> samplers_of(const Fit& fit, saves::Ensemble& ensemble) {
+  const fit::Settings& settings = fit.settings;
+  std::vector<fit::Sampler> samplers;
+  for (std::size_t u = 0; settings.sampling && u < settings.unknowns.size(); ++u)
+    samplers.emplace_back(settings, settings.unknowns[u], fit.problem.grid,
+                          ensemble.textures.at(u));
+  return samplers;
+}
+
+bool is_skewed(const fit::Settings& settings) {
+  return settings.sampling && are_skewed(fit::changes_of(settings.unknowns));
+}
+
+/// For each input that a member's anisotropy changes, the parameter that it is of.
+std::map<std::string, std::string> skewed_inputs(const Fit& fit) {
+  std::map<std::string, std::string> inputs;
+  if (!is_skewed(fit.settings)) return inputs;
+  for (const fit::Unknown& unknown : fit.settings.unknowns) {
+    if (!unknown.is_factor()) continue;
+    for (const std::string& target : unknown.targets) inputs[fit::guess_name(target)] = target;
+  }
+  for (const model::Parameter& parameter : fit.problem.parameters) {
+    if (model::is_fibre(parameter.name) && !parameter.differentiate)
+      inputs[parameter.name] = parameter.name;
+  }
+  return inputs;
+}
+
+/// Writes what stands in for those. It needs the fitted targets.
+void add_skewed_inputs(Fit& fit, const fit::Factors& skew) {
+  if (!is_skewed(fit.settings)) return;
+  fit.coarse.drop(fit.ops);  // It was made from the inputs.
+  fit.ops.emplace_back(fit::Vary{fit::changes_of(fit.settings.unknowns), skew});
+  for (const auto& [input, parameter] : skewed_inputs(fit)) {
+    if (input == parameter) continue;
+    const std::string varied = fit::varied_name(parameter);
+    fit.ops.insert(fit.ops.end(), {fit::Pair{varied, fit::Pair::quotient, varied, parameter},
+                                   fit::Pair{varied, fit::Pair::product, varied, input}});
+  }
+}
+
+/// Whether a check has found that the fit does not show the tissue at all.
+bool is_void(const fit::Verdict::Note& note) {
+  return note.fails &&
+         (note.concern == Concern::weak_site || note.concern == Concern::moved_site ||
+          note.concern == Concern::direction || note.concern == Concern::signal_clock);
+}
+
 /// Of a time of weight 1. A fit shrinks its residuals, and most of all at the points that count
 /// most, so they are pooled.
 double member_noise(const Fitted& fitted, const Recording& of) {
@@ -56,29 +107,46 @@ std::vector<sweep::Rerecord> member_recordings(const Fitted& fitted, int member)
     recordings.push_back(fitted.rerecording(beat, fmt::format("member.{}", member)));
   for (const Recording& of : fitted.recordings())
     recordings[of.beat].noise[of.kind] = member_noise(fitted, of);
+  for (sweep::Rerecord& op : recordings) op.keeps_residuals = fitted.settings.sampling.has_value();
   return recordings;
 }
 
 /// What every step of the ensemble keeps.
-sweep::Names kept_by(const Fit& fit, saves::Ensemble& ensemble) {
+sweep::Names kept_by(Fit& fit, saves::Ensemble& ensemble) {
   sweep::Names names = fit::trust_names(fit.settings);
+  std::ranges::move(Fitted(fit).sample_names(), std::back_inserter(names));
   for (const fit::ErrorBar& bar : bars_of(fit, ensemble)) {
     if (ensemble.members > 0) names.push_back(bar.squares_name(ensemble.members));
   }
   return names;
 }
 
-/// Goes on to the next member, or writes the error bars. A fit that is stopped has none.
+/// A fit that is stopped has no error bars, and keeps its samples if they are enough.
+void give_up(Fit& fit) {
+  saves::Ending& ending = fit.saved.ending.value();
+  const std::optional<fit::Sampling>& sampling = fit.settings.sampling;
+  if (std::ssize(ending.samples) < fit::least_samples) ending.samples.clear();
+  if (!sampling || sampling->has_error_bars)
+    ending.verdict.remark(Concern::error_bars, "It was stopped before it had error bars.");
+  if (sampling) {
+    ending.verdict.remark(Concern::error_bars, ending.samples.empty()
+                                                   ? "It was stopped before it had samples."
+                                                   : fmt::format("It was stopped after {} samples.",
+                                                                 ending.samples.size()));
+  }
+  begin_result(fit, false);
+}
+
+/// Goes on to the next member, or writes the error bars.
 Routine go_on(Fit& fit, saves::Ensemble& ensemble) {
   const Fitted fitted(fit);
   const auto remark =
       std::bind_front(&fit::Verdict::remark, &fitted.ending.verdict, Concern::error_bars);
-  if (fit.is_stopping) {
-    remark("It was stopped before it had error bars.");
-    co_return begin_result(fit, false);
-  }
+  if (fit.is_stopping) co_return give_up(fit);
   if (ensemble.members < fit.settings.members)
     co_return fit.become(saves::PlantingMember{ensemble});
+  if (fit.settings.sampling && !fit.settings.sampling->has_error_bars)
+    co_return begin_result(fit, false);
   if (fitted.ending.ended_early)
     remark("Its error bars are too narrow, since it was still gaining: give it more iterations.");
   const double left = fitted.freedom().left();
@@ -104,11 +172,11 @@ class PlantingMember : public FitPhase {
   /// Its stages settle no ledger before the evaluation does, since a recovery repeats them.
   Routine run() override {
     fitted_.bring_back();
-    for (const fit::ErrorBar& bar : bars_of(fit_, ensemble_)) {
-      add_all(bar.draw_detail(ensemble_.members), fit_.ops);
-      sweep::Totals drawn;
-      co_await fit_.runner.run(std::move(fit_.ops), drawn);
-      fit_.ops = ops_of(bar.plant(ensemble_.members, values_of(drawn.sums)));
+    add_skewed_inputs(fit_, ensemble_.skew);
+    if (fit_.settings.sampling) {
+      for (const fit::Sampler& sampler : samplers_of(fit_, ensemble_)) co_await plant(sampler);
+    } else {
+      for (const fit::ErrorBar& bar : bars_of(fit_, ensemble_)) co_await plant(bar);
     }
     co_await fit_.runner.evaluate(fit_.trial(false));
     std::ranges::copy(member_recordings(fitted_, ensemble_.members), std::back_inserter(fit_.ops));
@@ -122,6 +190,14 @@ class PlantingMember : public FitPhase {
   }
 
  private:
+  template <class Planter>
+  Routine plant(const Planter& planter) {
+    add_all(planter.draw_detail(ensemble_.members), fit_.ops);
+    sweep::Totals drawn;
+    co_await fit_.runner.run(std::move(fit_.ops), drawn);
+    fit_.ops = ops_of(planter.plant(ensemble_.members, values_of(drawn.sums)));
+  }
+
   saves::Ensemble& ensemble_;
   Fitted fitted_{fit_};
 };
@@ -129,22 +205,32 @@ class PlantingMember : public FitPhase {
 class FittingMember : public FitPhase {
  public:
   FittingMember(Fit& fit, saves::FittingMember& saved)
-      : FitPhase(fit), ensemble_(saved.ensemble), search_(fit, fitted_.start(), saved.optimiser) {}
+      : FitPhase(fit), ensemble_(saved.ensemble), search_(fit, start(), saved.optimiser) {}
 
   Routine run() override {
     co_await search_.step();
     if (!search_.has_ended()) co_return;
     search_.drop_registers();
+    saves::Ensemble next{ensemble_.textures, ensemble_.members + 1, ensemble_.skew};
+    saves::Ending found{.history = search_.history(),
+                        .beats = fit_.runner.beats,
+                        .set_aside = fit_.runner.state.left_out.set_aside,
+                        .radius = fitted_.ending.radius};
+    if (is_skewed(fit_.settings)) co_await draw_skew(Fitted(fit_, found), next.members, next.skew);
+    for (const fit::Sampler& sampler : samplers_of(fit_, ensemble_))
+      add_all(sampler.take_found(ensemble_.members, sweep::fitted_name("")), fit_.ops);
     for (const fit::ErrorBar& bar : bars_of(fit_, ensemble_))
       add_all(bar.add_error(ensemble_.members), fit_.ops);
+    if (fit_.settings.sampling) co_await add_sample(found);
     co_await fit_.settle(Ops());
-    saves::Ensemble next{ensemble_.textures, ensemble_.members + 1};
     co_await go_on(fit_, next);
   }
   sweep::Names kept_registers() const override {
     sweep::Names names = kept_by(fit_, ensemble_);
-    for (const fit::ErrorBar& bar : bars_of(fit_, ensemble_))
-      names.push_back(bar.truth_name(ensemble_.members));
+    for (const fit::Unknown& unknown : fit_.settings.unknowns) {
+      if (fit_.settings.sampling || !unknown.is_fibre())
+        names.push_back(fit::truth_name(unknown, ensemble_.members));
+    }
     for (const auto& [input, name] : stand_ins().made_up(fit_.problem)) names.push_back(name);
     return names;
   }
@@ -155,10 +241,34 @@ class FittingMember : public FitPhase {
   }
   const Search* search() const override { return &search_; }
   StandIns stand_ins() const override {
-    return {fitted_.start().inside, member_recordings(fitted_, ensemble_.members)};
+    StandIns all{fitted_.start().inside, member_recordings(fitted_, ensemble_.members)};
+    for (const auto& [input, parameter] : skewed_inputs(fit_))
+      all.others[input] = fit::varied_name(parameter);
+    return all;
   }
 
  private:
+  Start start() const {
+    Start start = fitted_.start();
+    if (fit_.settings.sampling) start.sample = ensemble_.members;
+    return start;
+  }
+
+  /// A search that was stopped gives none.
+  Routine add_sample(const saves::Ending& found) {
+    double unexplained = std::ranges::any_of(fitted_.ending.verdict.notes, is_void) ? 1 : 0;
+    for (const BeatState& beat : found.beats)
+      unexplained = std::max(unexplained, fit::unexplained_share(beat.outcome));
+    StandIns own{fitted_.start().inside};
+    co_await fit_.substitute(std::move(own));
+    fitted_.bring_back();
+    for (const fit::Sampler& sampler : samplers_of(fit_, ensemble_))
+      add_all(sampler.write_sample(ensemble_.members, unexplained), fit_.ops);
+    if (search_.optimiser().reason().kind == fit::Reason::Kind::request) co_return;
+    fitted_.ending.samples.push_back(
+        {ensemble_.skew, found.history.empty() ? fitted_.sources() : found.history.back().sources});
+  }
+
   saves::Ensemble& ensemble_;
   Fitted fitted_{fit_};
   Search search_;
@@ -178,6 +288,10 @@ Routine begin_error_bars(Fit& fit) {
     bar.take_detail(sums);
   }
   fit::share_textures(ensemble.textures);
+  const Fitted fitted(fit);
+  for (fit::Sampler& sampler : samplers_of(fit, ensemble))
+    sampler.lengthen_detail(fitted.ending.radius);
+  if (is_skewed(fit.settings)) co_await draw_skew(fitted, 0, ensemble.skew);
   co_await go_on(fit, ensemble);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "driver/phases/signals.hpp"
+#include "fit/sampler.hpp"
 #include "model/observables/observable.hpp"
 
 namespace adhex::driver {
@@ -64,6 +65,7 @@ Routine Fit::substitute(StandIns stand_ins) {
 fit::Settings Fit::started_settings(const Start& start) const {
   fit::Settings started = fit::started_from(settings, start.inside);
   mirror_sites(problem, start.reading.mirrored, started);
+  if (start.sample) fit::settle_member(*start.sample, saved.ending.value().history, started);
   return started;
 }
 

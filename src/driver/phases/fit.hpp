@@ -10,6 +10,7 @@ namespace adhex::driver {
 struct Start {
   fit::InsideBeats inside;
   saves::SignalReading reading;
+  std::optional<int> sample;  ///< If it is that of a sample, its sites are moved a little.
 };
 
 /// What the blocks take in place of the job's own recordings and amplitudes.

@@ -26,7 +26,8 @@ std::array<Stretch, 10> stretches_of(const Fit& fit) {
            {"rating of the trust", 0.1 * trust},
            {"checks", 0.1 * trust},
            {"trial of a window", 0.5 * trust},
-           {"error bars", static_cast<double>(fit.settings.members)},
+           {fit.settings.sampling ? "samples" : "error bars",
+            static_cast<double>(fit.settings.members)},
            {"frames", fit.problem.frame_count() > 0 ? gradient / 3 : 0},
            {"result", 0}}};
 }

@@ -12,8 +12,10 @@ using fit::Recording;
 
 struct Fitted {
   /// The fit has an Ending.
-  explicit Fitted(Fit& of)
-      : fit(of), problem(of.problem), settings(of.settings), ending(of.saved.ending.value()) {}
+  explicit Fitted(Fit& of) : Fitted(of, of.saved.ending.value()) {}
+  /// Of a later search, whose fields and run the blocks have.
+  Fitted(Fit& of, saves::Ending& found)
+      : fit(of), problem(of.problem), settings(of.settings), ending(found) {}
 
   Start start() const;
   /// The last iteration's: see model/sources.hpp.
@@ -25,6 +27,11 @@ struct Fitted {
     return freedom_of(problem, fit.started_settings(start()), ending.beats);
   }
   double misfit() const { return Runner::misfit_of(ending.beats); }
+  /// The registers of the samples that it has so far.
+  sweep::Names sample_names() const {
+    return fit::sample_names(fit::changes_of(settings.unknowns),
+                             static_cast<int>(ending.samples.size()));
+  }
   bool is_heart() const;
   /// Whether a low limit of iterations or an early stop has cut it off, so that slight signs in it
   /// mean nothing.

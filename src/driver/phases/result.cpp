@@ -7,13 +7,15 @@ namespace adhex::driver {
 namespace {
 
 /// The result's registers beside the fitted ones.
-sweep::Names ratings_of(const fit::Settings& settings, bool has_error_bars) {
+sweep::Names ratings_of(Fit& fit, bool has_error_bars) {
+  const fit::Settings& settings = fit.settings;
   sweep::Names names = fit::trust_names(settings);
   for (const fit::Unknown& unknown : settings.unknowns) {
     if (!has_error_bars || unknown.is_fibre()) continue;
     for (const std::string& target : unknown.targets)
       names.insert(names.end(), {fit::low_name(target), fit::high_name(target)});
   }
+  std::ranges::move(Fitted(fit).sample_names(), std::back_inserter(names));
   return names;
 }
 
@@ -26,9 +28,7 @@ class Filming : public FitPhase {
     co_await fit_.runner.evaluate(fit_.trial(false));
     fit_.become(saves::Finishing{saved_.has_error_bars});
   }
-  sweep::Names kept_registers() const override {
-    return ratings_of(fit_.settings, saved_.has_error_bars);
-  }
+  sweep::Names kept_registers() const override { return ratings_of(fit_, saved_.has_error_bars); }
   Part part() const override { return Part::frames; }
   double fraction(double run) const override { return fit_.if_evaluating(run); }
 
@@ -49,12 +49,12 @@ class Finishing : public FitPhase {
     if (fit_.settings.planted) co_await score_planted(runner);
     runner.beats = ending.beats;
     runner.outcome.history = ending.history;
+    runner.outcome.samples = ending.samples;
     runner.outcome.verdict = ending.verdict.text();
     runner.outcome.loss =
         ending.loss.value_or(ending.history.empty() ? fitted.misfit() : ending.history.back().loss);
     sweep::Names outputs = fit_.fitted_registers();
-    std::ranges::move(ratings_of(fit_.settings, saved_.has_error_bars),
-                      std::back_inserter(outputs));
+    std::ranges::move(ratings_of(fit_, saved_.has_error_bars), std::back_inserter(outputs));
     co_await runner.finish(std::move(outputs));
   }
   Part part() const override { return Part::result; }

@@ -6,6 +6,7 @@
 #include "driver/phases/signals.hpp"
 #include "fit/bearings.hpp"
 #include "fit/signatures.hpp"
+#include "fit/skews.hpp"
 #include "model/observables/names.hpp"
 #include "model/sources.hpp"
 
@@ -41,26 +42,21 @@ double start_of(const model::Problem& placed, int beat) {
   return placed.beats[beat].stimuli.empty() ? 0 : start;
 }
 
-Routine try_on_field(const Fitted& fitted, const fit::Unknown& unknown,
-                     const fit::CloserRivals& closer, Standing& standing) {
-  fit::FlatterRivals rivals(fitted.problem.grid, fitted.ending.radius);
+Routine try_on_field(const Fitted& fitted, const std::string& field, fit::FlatterRivals& rivals) {
   for (int beat = 0; beat < std::ssize(fitted.problem.beats); ++beat) {
     if (!fitted.problem.beats[beat].timed()) continue;
-    Ops ops{fit::SumBearings{model::activation_name(beat), unknown.targets.front(),
-                             fields_of_fibres(fitted.problem),
+    Ops ops{fit::SumBearings{model::activation_name(beat), field, fields_of_fibres(fitted.problem),
                              fit::bearing_bin(fitted.problem.grid, fitted.ending.radius)}};
     Values sums;
     co_await fitted.fit.add_up(std::move(ops), sums);
     rivals.add_beat(sums);
   }
-  standing = std::max(standing, rivals.standing(closer));
 }
 
-/// A field takes up all that one beat's residuals could show.
-Routine try_on_residuals(const Fitted& fitted, fit::CloserRivals& rivals) {
+Routine try_on_residuals(const Fitted& fitted, std::size_t least_beats, fit::CloserRivals& rivals) {
   std::vector<Recording> timed = fitted.recordings();
   std::erase_if(timed, [](const Recording& of) { return of.kind != model::Output::times; });
-  if (timed.size() < 2) co_return;
+  if (timed.size() < least_beats) co_return;
   model::Problem placed = fitted.problem;
   if (!fitted.sources().empty()) place_sources(fitted.sources(), placed);
   for (const Recording& of : timed) {
@@ -79,11 +75,15 @@ Routine try_on_residuals(const Fitted& fitted, fit::CloserRivals& rivals) {
 /// See fit/bearings.hpp.
 Routine try_anisotropy(const Fitted& fitted, const std::vector<fit::Unknown>& unknowns) {
   fit::CloserRivals closer;
-  co_await try_on_residuals(fitted, closer);
+  // A field takes up nearly all that one beat's residuals could show.
+  co_await try_on_residuals(fitted, 2, closer);
   const Standing by_residuals = closer.standing(fitted.problem.grid);
   Standing by_field = Standing::ruled_out;
-  for (const fit::Unknown& unknown : unknowns)
-    co_await try_on_field(fitted, unknown, closer, by_field);
+  for (const fit::Unknown& unknown : unknowns) {
+    fit::FlatterRivals flatter(fitted.problem.grid, fitted.ending.radius);
+    co_await try_on_field(fitted, unknown.targets.front(), flatter);
+    by_field = std::max(by_field, flatter.standing(closer));
+  }
   if (fitted.is_first_look() && by_field != Standing::better) co_return;
   const std::string_view sign = by_field >= by_residuals ? "field" : "residual";
   fit::Verdict& verdict = fitted.ending.verdict;
@@ -118,6 +118,15 @@ Routine try_anisotropy(const Fitted& fitted, const std::vector<fit::Unknown>& un
 }
 
 }  // namespace
+
+Routine draw_skew(const Fitted& searched, int member, fit::Factors& skew) {
+  fit::CloserRivals closer;
+  fit::FlatterRivals flatter(searched.problem.grid, searched.ending.radius);
+  const std::string field = "sigma_l";
+  co_await try_on_residuals(searched, 1, closer);
+  co_await try_on_field(searched, field, flatter);
+  skew = next_skew(searched.settings, searched.problem.grid, member, skew, flatter, closer);
+}
 
 Routine try_rivals(const Fitted& fitted) {
   std::vector<fit::Unknown> unknowns = fitted.trust().unknowns_of(fit::Phase::front);

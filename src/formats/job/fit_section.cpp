@@ -178,10 +178,39 @@ int read_members(const Entry& bars, const fit::Settings& settings) {
                            : bars.whole(fit::least_members, fit::most_members);
 }
 
+int count_of_samples(const Entry& samples) {
+  if (!samples) return 0;
+  if (samples.is_boolean()) return samples.boolean() ? fit::default_samples : 0;
+  return samples.whole(fit::least_samples, fit::most_samples);
+}
+
+/// One ensemble gives both the samples and the error bars.
+void read_samples(const Section& table, JobFile& job) {
+  const Entry samples = table["samples"];
+  const int count = count_of_samples(samples);
+  if (count == 0 || job.purpose == Purpose::misfit) return;
+  if (model::find_equation(job.model)->scalar_cell() == nullptr)
+    bad_input("{} is for cardiac models, and not for {}", samples.key(), job.model);
+  if (!job.fit.unfitted.empty()) {
+    bad_input(
+        "{}: this fit holds the earlier fit's {} fixed, so its samples would take that to be "
+        "certain. Fit it again here too, or name it in fit.keep_own and give it in this job",
+        samples.key(), job.fit.unfitted.front());
+  }
+  fit::Settings& settings = job.fit.settings;
+  if (table["error_bars"].is_number() && settings.members != count)
+    bad_input("{} and {} come from the same fits, so give the latter as true", samples.key(),
+              table["error_bars"].key());
+  settings.sampling = {.has_error_bars = settings.members > 0};
+  settings.members = count;
+}
+
 /// One file may serve as a fit and, with only its kind changed, as a job of another kind. That
 /// takes the fit's step, and all of the fit that it continues.
 void read_for_another_kind(const Section& table, JobFile& job, ContinueFrom continue_from) {
   if (job.purpose == Purpose::step) read_bounded_unknowns(table, job);
+  if (count_of_samples(table["samples"]) > 0 && job.purpose == Purpose::step)
+    job.fit.settings.sampling.emplace();
   job.fit.bounds_step = table["bounds"] || table["parameters"];
   if (table["continue_from"]) continue_from(table, job);
 }
@@ -201,7 +230,7 @@ void read_fit(const Section& root, JobFile& job, ContinueFrom continue_from) {
   const Section table = root["fit"].section(
       {"parameters", "bounds", "iterations", "smoothness", "fibre_smoothness", "regulariser",
        "noise", "regions", "held_out", "held_out_seed", "held_out_patch", "screen", "continue_from",
-       "keep_own", "coarse", "pinned", "error_bars", "tolerance"});
+       "keep_own", "coarse", "pinned", "error_bars", "samples", "tolerance"});
   if (job.kind != JobKind::fit) return read_for_another_kind(table, job, continue_from);
   const Names moved = read_unknowns(table, job);
   if (!root["differentiate"]) job.differentiate = moved;  // For `verify`.
@@ -235,6 +264,9 @@ void read_fit(const Section& root, JobFile& job, ContinueFrom continue_from) {
   // because they take 12 more fits. Turn them on for a fit that you will report. See
   // journal/error-bars.md.
   if (table["error_bars"]) settings.members = read_members(table["error_bars"], settings);
+  // Samples give a prediction its intervals. They are off because they take 16 more fits. Turn them
+  // on for a fit that will predict anything. See journal/intervals.md.
+  read_samples(table, job);
   if (const Entry tolerance = table["tolerance"])
     settings.tolerance = tolerance.between(model::least_tolerance, model::most_tolerance);
   if (table["coarse"]) job.fit.stride = read_stride(table["coarse"]);

@@ -213,7 +213,8 @@ std::vector<Mark> source_marks(const Result& result, const Samples& samples, int
     std::optional<Point> place = stimulus.center;
     if (stimulus.shape == Shape::box) place = middle_of_box(samples.grid(), stimulus);
     if (stimulus.shape == Shape::region) place = middle_of_region(samples, stimulus.region);
-    if (place) marks.push_back({Role::source, *place});
+    const double start = stimulus.smooth ? stimulus.smooth->start : stimulus.first_step * fitted.dt;
+    if (place) marks.push_back({Role::source, *place, start});
   }
   return marks;
 }
@@ -235,6 +236,17 @@ Maps time_maps(const Result& result, const Samples& samples, int beat, const Can
   set_time_scale(map, map.values);
   if (kind != model::Observation::electrodes) return {map};
   return with_electrodes(result, beat, activation, map, threads);
+}
+
+Map interval_map(const Samples& samples, const Canvas& low, const Canvas& high) {
+  Picture widths = samples.of_output(high);
+  std::ranges::transform(widths, samples.of_output(low), widths.begin(), std::minus());
+  return {.title = "Activation: the width of its 90% interval",
+          .unit = "ms",
+          .values = widths,
+          .scale = Scale::spanning(widths),
+          .on_surface = true,
+          .summarised = true};
 }
 
 Map speed_map(const Samples& samples, const Canvas& activation) {

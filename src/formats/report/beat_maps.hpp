@@ -21,4 +21,7 @@ Maps time_maps(const Result& result, const Samples& samples, int beat, const Can
 /// The front's own speed, from the slope of the times. It is too high where fronts meet.
 Map speed_map(const Samples& samples, const Canvas& activation);
 
+/// Of a prediction, from the ends of its times' intervals.
+Map interval_map(const Samples& samples, const Canvas& low, const Canvas& high);
+
 }  // namespace adhex::formats

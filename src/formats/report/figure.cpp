@@ -121,11 +121,13 @@ class Drawing {
   }
 
   std::string colours() const {
-    return image([&](std::size_t i) {
+    const auto colour = [&](std::size_t i) { return opaque(map_.scale.colour(map_.values[i])); };
+    const std::string trusted = image([&](std::size_t i) {
       if (map_.values.empty()) return opaque(0xe4e8ef);
-      const bool guessed = !map_.trust.empty() && map_.trust[i] < least_trust;
-      return opaque(guessed ? guess_colour : map_.scale.colour(map_.values[i]));
+      return !map_.trust.empty() && map_.trust[i] < least_trust ? opaque(guess_colour) : colour(i);
     });
+    if (map_.trust.empty()) return trusted;
+    return fmt::format(R"({}<g class="untrusted">{}</g>)", trusted, image(colour));
   }
 
   std::string hatching() const {
@@ -264,7 +266,11 @@ std::string key_html(const Map& map) {
     html += entry(R"(<path stroke="#000" d="M2 14 16 4"/>)",
                   fmt::format("isochrones every {:g} ms", map.isochrone_step));
   }
-  if (!map.trust.empty()) html += entry(swatch(guess_colour), "not trusted");
+  if (!map.trust.empty()) {
+    html += fmt::format(R"(<span class="greyed">{}</span>)"
+                        R"(<small class="untrusted">with the values that are not trusted</small>)",
+                        entry(swatch(guess_colour), "not trusted"));
+  }
   if (std::ranges::count(map.hatched, 1) > 0) {
     html += entry(swatch(map.scale.stops()[2]) + swatch("url(#hatch)"), map.hatching);
   }

@@ -22,7 +22,7 @@ table{border-collapse:collapse;font-variant-numeric:tabular-nums;margin:.6em 0}
 th,td{text-align:left;vertical-align:top;padding:.15em 1.6em .15em 0;overflow-wrap:anywhere}
 th{color:#566074;font-weight:500;white-space:nowrap}
 figure{display:inline-block;vertical-align:top;margin:.5em 24px .8em 0;max-width:100%;break-inside:avoid}
-figure.map{display:block;margin-right:0}
+figure.map,figure.ecg{display:block;margin-right:0}
 figure.chart,figure.single{display:inline-block;width:500px;margin-right:24px}
 figcaption{font-weight:600;overflow-wrap:anywhere}
 small,.scale,svg text{color:#566074;fill:#566074;font-size:12px}
@@ -39,6 +39,14 @@ image{image-rendering:pixelated}
 svg .time{fill:#000;font-size:10px;stroke:#fff;stroke-width:2.5;paint-order:stroke}
 .source,.held-out,.set-aside{stroke:#000;stroke-width:1.4}
 .fitted{stroke:#000;stroke-width:.7}
+.paper{fill:#fff8f6;stroke:#e9a9a0}
+.rule{stroke:#f1c4bd;stroke-width:.8}
+.band{fill:#2166ac;opacity:.22}
+.ecg polyline{stroke-width:1.4;stroke-linejoin:round}
+svg .lead{fill:#000;font-size:14px;font-weight:600}
+.untrusted{display:none}
+#untrusted:checked~* .untrusted{display:inline}
+#untrusted:checked~* .greyed{display:none}
 canvas{display:block;max-width:100%;cursor:grab;touch-action:none}
 select,output{font:inherit;max-width:100%;margin-right:1em}
 output{display:block;min-height:1.45em}

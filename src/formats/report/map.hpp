@@ -17,7 +17,7 @@ struct Mark {
   enum class Role : std::uint8_t { source, fitted, held_out, set_aside };
   Role role = Role::source;
   Point place{};       ///< mm
-  double value = NAN;  ///< An electrode's, on the map's scale.
+  double value = NAN;  ///< An electrode's, on the map's scale; or a source's start.
 };
 
 struct Map {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "fit/error_bars.hpp"
 #include "formats/report/beat_maps.hpp"
 #include "formats/report/field_maps.hpp"
 #include "formats/report/figure.hpp"
@@ -14,6 +15,8 @@
 #include "formats/report/traces.hpp"
 #include "formats/report/viewer.hpp"
 #include "formats/viewer_script.hpp"
+#include "model/observables/names.hpp"
+#include "model/sources.hpp"
 
 namespace adhex::formats {
 namespace {
@@ -65,10 +68,19 @@ class Painter {
     TextRows rows;
     for (std::size_t beat = 0; beat < sources_.size(); ++beat) {
       for (const Mark& mark : sources_[beat]) {
-        rows.push_back({std::to_string(beat), fmt::format("{:.4g}", fmt::join(mark.place, ", "))});
+        rows.push_back({std::to_string(beat), fmt::format("{:.4g}", fmt::join(mark.place, ", ")),
+                        mark.value == model::never ? "never" : fmt::format("{:.1f}", mark.value)});
       }
     }
-    return table({"beat", "source at x, y, z, mm"}, rows);
+    return table({"beat", "source at x, y, z, mm", "its start, ms"}, rows);
+  }
+  std::string signals() const {
+    std::string html;
+    for (int beat = 0; beat < std::ssize(sources_); ++beat) {
+      if (!canvases_.contains(model::signals_name(beat))) continue;
+      html += unless_lost([&] { return signal_figure(result_, beat, canvases_); });
+    }
+    return html;
   }
   std::string view() const { return is_timed() ? viewer_.html() : ""; }
   const std::string& figures() const { return figures_; }
@@ -97,6 +109,8 @@ class Painter {
     const auto known = std::ranges::count_if(values, [](double v) { return std::isfinite(v); });
     if (known == 0) {
       findings_.push_back({prefix + map.caption(), "", "", "", "0%"});
+      if (!trust.empty())
+        summarise({map.title + ", though not trusted", map.unit, map.values}, prefix);
       return;
     }
     findings_.push_back(
@@ -114,6 +128,9 @@ class Painter {
     if (const auto times = canvases_.find(model::activation_name(beat)); times != canvases_.end()) {
       html += unless_lost([&] {
         Maps maps = time_maps(result_, samples_, beat, times->second, threads_);
+        if (const auto low = canvases_.find(fit::low_name(times->first)); low != canvases_.end())
+          maps.push_back(
+              interval_map(samples_, low->second, canvases_.at(fit::high_name(times->first))));
         if (!has_velocities(canvases_)) maps.push_back(speed_map(samples_, times->second));
         return draw(std::move(maps), sources_[beat], fmt::format("Beat {}: ", beat));
       });
@@ -123,12 +140,8 @@ class Painter {
       return draw(repolarisation_maps(result_, samples_, beat, canvases_), sources_[beat], prefix);
     });
     html += movie_figure(result_, samples_, beat, canvases_, viewer_, prefix);
-    const model::Beat& own = result_.job.problem.beats[beat];
-    for (const model::Observable& of : observables_of(own)) {
-      const auto rows = canvases_.find(of.output_name(beat));
-      if (rows == canvases_.end() || !of.table(result_.job.problem, own)) continue;
-      html += unless_lost([&] { return trace_figure(result_, beat, of, rows->second); });
-    }
+    if (const auto rows = canvases_.find(model::traces_name(beat)); rows != canvases_.end())
+      html += unless_lost([&] { return trace_figure(result_, beat, rows->second); });
     return html;
   }
 
@@ -146,7 +159,8 @@ class Painter {
 
 Pictures pictures_of(const Result& result, const Canvases& canvases, int threads) {
   const Painter painter(result, canvases, threads);
-  Pictures pictures{painter.findings(), painter.sources(), painter.view(), painter.figures()};
+  Pictures pictures{painter.signals(), painter.findings(), painter.sources(), painter.view(),
+                    painter.figures()};
   if (result.job.problem.frame_count() > 0) pictures.script = player_script;
   if (!pictures.view.empty()) pictures.script += Viewer::script();
   return pictures;

@@ -9,6 +9,7 @@
 namespace adhex::formats {
 
 struct Pictures {
+  std::string signals;
   std::string findings;  ///< A table of the fields' and the speeds' usual values.
   std::string sources;   ///< A table of where the beats start.
   std::string view;      ///< In three dimensions. A sheet has none.

@@ -30,10 +30,21 @@ std::string summary(const Result& result) {
   return table({}, rows);
 }
 
+std::string verdict(const Result& result) {
+  const std::string& text = result.outcome.verdict;
+  return text.empty() ? "" : table({}, {{"verdict", text}});
+}
+
+/// It needs no script. The style has it act on all that follows it.
+std::string trust_switch(const Canvases& canvases) {
+  if (!canvases.contains("trust")) return {};
+  return R"(<input type="checkbox" id="untrusted"> <label for="untrusted">Also colour the fields )"
+         "where they are not trusted. There they may be no more than the first guess.</label>";
+}
+
 /// What a reader must know before trusting the pictures.
 std::string cautions(const Result& result) {
   TextRows rows;
-  if (!result.outcome.verdict.empty()) rows.push_back({"stopped", result.outcome.verdict});
   const std::string error = describe(result.job.provenance.appraisal.speed_error);
   const char* where = result.job.kind == JobKind::fit ? ", at the first guess" : "";
   if (!error.empty()) rows.push_back({"a front", error + where});
@@ -167,9 +178,10 @@ std::string effort_table(const Outcome& outcome) {
 std::string report_html(const Result& result, const Canvases& canvases, int threads) {
   const Outcome& outcome = result.outcome;
   const Pictures pictures = pictures_of(result, canvases, threads);
-  std::string html = cautions(result) + pictures.findings + beats_tables(result) +
-                     pictures.sources + section("In three dimensions", pictures.view) +
-                     pictures.planes + section("Iterations", history_charts(result)) +
+  std::string html = verdict(result) + pictures.signals + pictures.sources + cautions(result) +
+                     pictures.findings + beats_tables(result) + trust_switch(canvases) +
+                     section("In three dimensions", pictures.view) + pictures.planes +
+                     section("Iterations", history_charts(result)) +
                      section("The job", summary(result));
   if (!result.preview) {
     html += section("Receipt", receipt_table(outcome)) +

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "formats/report/html.hpp"
+#include "fit/error_bars.hpp"
+#include "formats/report/ecg_paper.hpp"
 #include "formats/text.hpp"
 #include "model/observables/recorder.hpp"
 #include "model/readout.hpp"
@@ -13,7 +14,6 @@ namespace {
 
 constexpr int most_receivers_drawn = 8;
 constexpr int most_leads_drawn = 12;
-constexpr std::size_t most_points = 900;
 constexpr int left_margin = 40;
 constexpr double width = 450;
 constexpr int row_height = 40;
@@ -38,58 +38,73 @@ Values recorded_row(const Result& result, int number, const model::Observable& o
   return {first, first + columns};
 }
 
-std::string polyline(const Values& trace, double peak, int middle, std::string_view colour) {
-  std::string points;
-  std::size_t next = 0;
-  for (std::size_t step = 0; step < trace.size(); ++step) {
-    if (step < next || std::isnan(trace[step])) continue;
-    next = step + trace.size() / most_points + 1;
-    const double across = static_cast<double>(step) / static_cast<double>(trace.size());
-    points += fmt::format("{:.1f},{:.1f} ", left_margin + width * across,
-                          middle - 0.45 * row_height * (peak > 0 ? trace[step] / peak : 0));
-  }
-  return fmt::format(R"(<polyline points="{}" fill="none" stroke="{}"/>)", points, colour);
+/// A row of a simulated table, as its recorder would have written it.
+Values as_recorded(const Result& result, int beat, const model::Observable& of,
+                   const Canvas& simulated, int row) {
+  const model::Problem& problem = result.job.problem;
+  const bool of_leads = of.kind() == model::Output::signals;
+  const model::Table table = of.table(problem, problem.beats[beat]).value();
+  const std::vector<BeatOutcome>& beats = result.outcome.beats;
+  const BeatOutcome found = beat < std::ssize(beats) ? beats[beat] : BeatOutcome();
+  Values trace(table.columns);
+  for (int column = 0; column < table.columns; ++column)
+    trace[column] = (of_leads ? found.signal_gain : found.gain) * simulated[{row, column, 0}];
+  const model::Recorder recorder{found.signal_offset, found.signal_filter};
+  if (of_leads) recorder.record(trace, trace.size(), problem.dt * table.stride);
+  return trace;
 }
 
-std::string row(const Values& recorded, const Values& simulated, const std::string& name,
-                int middle) {
+std::string receiver_row(const Values& recorded, const Values& simulated, int number, int middle) {
   double peak = 0;
   for (const Values* trace : {&recorded, &simulated}) {
     for (const double value : *trace) peak = std::fmax(peak, std::abs(value));
   }
-  return fmt::format(R"(<text x="0" y="{}" dy="4">{}</text>)", middle, escaped(name)) +
-         polyline(recorded, peak, middle, "#d6604d") + polyline(simulated, peak, middle, "#2166ac");
+  const Plot plot{{left_margin, width / static_cast<double>(simulated.size())},
+                  {1.0 * middle, peak > 0 ? -0.45 * row_height / peak : 0}};
+  return fmt::format(R"(<text x="0" y="{}" dy="4">{}</text>)", middle, number) +
+         plot.line(recorded, "#d6604d") + plot.line(simulated, "#2166ac");
 }
 
 }  // namespace
 
-std::string trace_figure(const Result& result, int beat, const model::Observable& of,
-                         const Canvas& simulated) {
+std::string trace_figure(const Result& result, int beat, const Canvas& simulated) {
   const model::Problem& problem = result.job.problem;
-  const bool of_leads = of.kind() == model::Output::signals;
-  const model::Table table = of.table(problem, problem.beats[beat]).value();
-  const int drawn = std::min(table.rows, of_leads ? most_leads_drawn : most_receivers_drawn);
-  const std::vector<BeatOutcome>& beats = result.outcome.beats;
-  const BeatOutcome found = beat < std::ssize(beats) ? beats[beat] : BeatOutcome();
+  const model::Observable& of = model::traces_observable();
+  const int rows = of.table(problem, problem.beats[beat]).value().rows;
+  const int drawn = std::min(rows, most_receivers_drawn);
   std::string svg;
   for (int i = 0; i < drawn; ++i) {
-    const int number = i * table.rows / drawn;
-    Values trace(table.columns);
-    for (int column = 0; column < table.columns; ++column)
-      trace[column] = (of_leads ? found.signal_gain : found.gain) * simulated[{number, column, 0}];
-    const model::Recorder recorder{found.signal_offset, found.signal_filter};
-    if (of_leads) recorder.record(trace, trace.size(), problem.dt * table.stride);
-    const std::string name =
-        of_leads ? excerpt(problem.signals.value().leads[number].name) : std::to_string(number + 1);
-    svg +=
-        row(recorded_row(result, beat, of, number), trace, name, i * row_height + row_height / 2);
+    const int row = i * rows / drawn;
+    svg += receiver_row(recorded_row(result, beat, of, row),
+                        as_recorded(result, beat, of, simulated, row), row + 1,
+                        i * row_height + row_height / 2);
   }
   return fmt::format(
-      R"(<figure class="chart"><figcaption>{} of {} {} over {:.4g} ms, each to its own )"
+      R"(<figure class="chart"><figcaption>{} of {} receivers over {:.4g} ms, each to its own )"
       R"(scale: simulated in blue, recorded in red</figcaption>)"
-      R"(<svg viewBox="0 0 492 {}" role="img" aria-label="{}">{}</svg></figure>)",
-      drawn, table.rows, of_leads ? "leads" : "receivers", problem.dt * problem.steps,
-      drawn * row_height, of_leads ? "Signals" : "Traces", svg);
+      R"(<svg viewBox="0 0 492 {}" role="img" aria-label="Traces">{}</svg></figure>)",
+      drawn, rows, problem.dt * problem.steps, drawn * row_height, svg);
+}
+
+std::string signal_figure(const Result& result, int beat, const Canvases& canvases) {
+  const model::Problem& problem = result.job.problem;
+  const model::Observable& of = model::signals_observable();
+  const model::Table table = of.table(problem, problem.beats[beat]).value();
+  const std::string name = of.output_name(beat);
+  const int drawn = std::min(table.rows, most_leads_drawn);
+  std::vector<DrawnLead> leads;
+  for (int i = 0; i < drawn; ++i) {
+    const int row = i * table.rows / drawn;
+    const auto values_of = [&](const std::string& array) {
+      return canvases.contains(array) ? as_recorded(result, beat, of, canvases.at(array), row)
+                                      : Values();
+    };
+    leads.push_back({excerpt(problem.signals.value().leads[row].name),
+                     recorded_row(result, beat, of, row), values_of(name),
+                     values_of(fit::low_name(name)), values_of(fit::high_name(name))});
+  }
+  const std::string title = fmt::format("Beat {}: {} of {} leads", beat, drawn, table.rows);
+  return ecg_paper(title, leads, problem.dt * table.stride);
 }
 
 }  // namespace adhex::formats

@@ -8,8 +8,10 @@
 
 namespace adhex::formats {
 
-/// Some of the receivers or leads, one above the other, each over its recording if there is one.
-std::string trace_figure(const Result& result, int beat, const model::Observable& of,
-                         const Canvas& simulated);
+/// Some of the receivers, one above the other, each over its recording if there is one.
+std::string trace_figure(const Result& result, int beat, const Canvas& simulated);
+
+/// The same of the leads, as an ECG is printed, and with their intervals if `canvases` has any.
+std::string signal_figure(const Result& result, int beat, const Canvases& canvases);
 
 }  // namespace adhex::formats

@@ -4,6 +4,7 @@
 const root = document.getElementById("viewer");
 const scene = JSON.parse(root.dataset.scene);
 const [menu, cutter, reading, canvas] = root.querySelectorAll("select,input,output,canvas");
+const showsAll = document.getElementById("untrusted");
 const pen = canvas.getContext("2d");
 const { width, height } = canvas;
 const LEVELS = 0x3fff, GUESSED = 0x4000, HATCHED = 0x8000;
@@ -148,7 +149,7 @@ const parted = (pixel, next) =>
 function pixelColour(pixel) {
   const code = codes[owners[pixel]], stripe = ((pixel % width) + Math.floor(pixel / width)) % 8;
   if (code & HATCHED && stripe < 2) return stripe ? 0xffffff : 0;
-  if (code & GUESSED) return scene.guess;
+  if (code & GUESSED && !showsAll?.checked) return scene.guess;
   if (Number.isNaN(shown[pixel])) return scene.none;
   return layer.step && (parted(pixel, pixel + 1) || parted(pixel, pixel + width)) ? 0 : colourOf(shown[pixel]);
 }
@@ -256,6 +257,7 @@ function describe(column, row) {
 let grip = null;
 menu.onchange = choose;
 cutter.oninput = draw;
+showsAll?.addEventListener("change", draw);
 canvas.onpointerdown = (event) => ((grip = event), canvas.setPointerCapture(event.pointerId));
 canvas.onlostpointercapture = () => (grip = null);
 canvas.onpointermove = (event) => {

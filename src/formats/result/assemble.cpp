@@ -23,7 +23,8 @@ namespace {
 
 double value_outside_tissue(const Result& result, const std::string& output) {
   if (std::ranges::count(velocities_of(result), output, &Velocity::name) > 0) return NAN;
-  const sweep::Item item = sweep::Item::named(output);
+  if (fit::is_sample_name(output)) return NAN;
+  const sweep::Item item = sweep::Item::named(model::sampled_output(output));
   using Kind = sweep::Item::Kind;
   for (const Kind map : {Kind::times, Kind::repolarisation, Kind::final_state, Kind::frame}) {
     if (item.kind == map) return NAN;

@@ -164,6 +164,18 @@ Json points_json(const model::Problem& problem, model::Observation recording,
   return list;
 }
 
+/// setup/continuing/earlier_samples reads it.
+Json samples_json(const Result& result) {
+  Json json;
+  for (const fit::Unknown& unknown : result.job.fit.unknowns) {
+    json["unknowns"].push_back(
+        {{"name", unknown.name}, {"targets", unknown.targets}, {"bounds", unknown.bounds}});
+  }
+  for (const fit::Sample& sample : result.outcome.samples)
+    json["list"].push_back({{"skew", sample.skew}, {"sources", sample.sources}});
+  return json;
+}
+
 Json beats_json(const Result& result) {
   const model::Problem& problem = result.job.problem;
   Json list = json_of(result.outcome.beats);
@@ -246,6 +258,7 @@ std::string result_json(const Result& result) {
       {"checks", json_of(outcome.checks)},
       {"verdict", outcome.verdict},
       {"history", json_of(outcome.history)}};
+  if (!outcome.samples.empty()) json["samples"] = samples_json(result);
   if (const std::optional<model::Signals>& signals = result.job.problem.signals) {
     for (const model::Lead& lead : signals->leads) json["leads"].push_back(lead.name);
   }

@@ -6,6 +6,7 @@
 #include "formats/job/sections.hpp"
 #include "setup/continuing/earlier_beats.hpp"
 #include "setup/continuing/earlier_fields.hpp"
+#include "setup/continuing/earlier_samples.hpp"
 #include "setup/continuing/earlier_sites.hpp"
 
 namespace adhex::setup {
@@ -42,6 +43,7 @@ Hash hash_of_findings(const EarlierResult& earlier,
     if (beat.contains("signal_offset")) found.push_back(beat["signal_offset"]);
     if (beat.contains("signal_filter")) found.push_back(beat["signal_filter"]);
   }
+  if (!earlier.at("/samples").is_null()) found.push_back(earlier.at("/samples"));
   return checksum(found.dump());
 }
 
@@ -93,7 +95,10 @@ void continue_from(const Section& table, JobFile& job) {
     }
   }
   if (job.purpose != Purpose::misfit) take_fields(earlier, kept, job);
-  if (job.purpose == Purpose::step) return;
+  if (job.purpose == Purpose::step) {
+    if (!earlier.at("/samples").is_null()) job.fit.settings.sampling.emplace();
+    return;
+  }
   std::map<SourcePlace, EarlierSource> sources = sources_in(earlier);
   if (earlier.has_json()) {
     const Hash hash = job.arrays.excerpts[earlier.json_name()] = hash_of_findings(earlier, sources);
@@ -105,6 +110,7 @@ void continue_from(const Section& table, JobFile& job) {
     if (!job.fits() && step.is_number())
       job.time.of_fit = {step.get<double>(), earlier.grid().value().spacing};
   }
+  if (job.kind == JobKind::forward) take_samples(earlier, table["samples"], kept, sources, job);
   if (std::ranges::count(kept, sites_name) > 0) sources.clear();
   take_beats(earlier, sources, table["pinned"] && table["pinned"].boolean(), job);
 }

@@ -81,6 +81,8 @@ ParameterCutter::ParameterCutter(const JobFile& file, ArrayShelf& shelf, Job& jo
     sources_.emplace_back(Field(*file.fibres, shelf, problem.grid, 3), nullptr,
                           mover_of(fibre_names[0], job.fit));
   }
+  const std::vector<std::string> varied = varied_parameters(
+      job.fit.sampling ? fit::changes_of(job.fit.unknowns) : file.fit.samples.of_fit.changes);
   for (const model::ParameterInfo& info : equation_of(problem).info().parameters) {
     fit::Unknown* unknown = mover_of(info.name, job.fit);
     const bool wanted = job.kind != JobKind::fit && job.kind != JobKind::forward &&
@@ -89,7 +91,8 @@ ParameterCutter::ParameterCutter(const JobFile& file, ArrayShelf& shelf, Job& jo
     const auto spec = file.parameters.find(info.name);
     if (spec == file.parameters.end()) continue;
     const auto& pair = spec->second.pair;
-    if (spec->second.number() != nullptr && unknown == nullptr && !pair) {
+    if (spec->second.number() != nullptr && unknown == nullptr && !pair &&
+        std::ranges::count(varied, info.name) == 0) {
       problem.parameters.back().uniform = *spec->second.number();
     } else {
       sources_.emplace_back(Field(spec->second, shelf, problem.grid), &info, unknown);
@@ -266,11 +269,18 @@ Fields ParameterCutter::cut(const Block& block) {
   return padded;
 }
 
+bool ParameterCutter::skews_samples() const {
+  return job_.fit.sampling && are_skewed(fit::changes_of(job_.fit.unknowns));
+}
+
+bool ParameterCutter::may_turn_fibres() const {
+  return skews_samples() || mover_of(fibre_names[0], job_.fit) != nullptr;
+}
+
 void ParameterCutter::find_stable_steps(const Cells& cells, const Fields& guess) {
   const auto tally = [&](unsigned corner, const Fields& fields) {
     model::StepLimit part = equation_of(job_.problem).step_limit(job_.problem, cells, fields);
-    if (mover_of(fibre_names[0], job_.fit) != nullptr)
-      part.add(limit_of_oblique_fibres(job_.problem, fields));
+    if (may_turn_fibres()) part.add(limit_of_oblique_fibres(job_.problem, fields));
     const std::lock_guard lock(stable_mutex_);
     stable_[corner].add(part);
   };
@@ -294,7 +304,11 @@ Fields ParameterCutter::at_corner(unsigned corner, Fields guess) const {
       for (double& value : guess[target]) value = factor ? value * bound : bound;
     }
   }
-  if (mover_of(fibre_names[0], job_.fit) != nullptr) turn_to_worst(job_.problem, guess);
+  for (const char* name : {"sigma_l", "sigma_t"}) {
+    if (!skews_samples() || std::ranges::none_of(unknowns, &fit::Unknown::is_factor)) break;
+    for (double& value : guess.at(name)) value *= fit::skew_headroom;
+  }
+  if (may_turn_fibres()) turn_to_worst(job_.problem, guess);
   return guess;
 }
 

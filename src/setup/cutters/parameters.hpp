@@ -68,6 +68,8 @@ class ParameterCutter {
   /// The same as read_scalar(), but for a "scale" that goes on from an earlier fit.
   Values read_guess(Source& source, const Cells& cells) const;
   void cut_fibres(Source& source, const Block& block, Fields& padded) const;
+  bool skews_samples() const;
+  bool may_turn_fibres() const;
   Fields at_corner(unsigned corner, Fields guess) const;
   double least_stable_step(unsigned bits, unsigned values) const;
 
