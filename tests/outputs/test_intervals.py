@@ -52,7 +52,7 @@ def local():
 @pytest.fixture(scope="module")
 def fit(local):
     """Of tissue whose fibres it is not told."""
-    return local.run(fit_to(local, FIBROUS))
+    return local.run(fit_to(local, FIBROUS, samples=True))
 
 
 FIBROUS = {"sigma_l": 0.66, "sigma_t": 0.3, "fibres": [1, 0.3, 0]}
