@@ -10,8 +10,8 @@ inline namespace ADHEX_VECTORS_NAME {
 /// If it is true, the values are below the level in all these lanes. Several vectors are quicker to
 /// test without their masks.
 template <std::size_t parts>
-ADHEX_INLINE bool surely_below(const Parts<LaneMask, parts>& lanes, const Parts<Lanes, parts>& values,
-                               double level) {
+ADHEX_INLINE bool surely_below(const Parts<LaneMask, parts>& lanes,
+                               const Parts<Lanes, parts>& values, double level) {
   if (parts == 1) return all_below(lanes[0], values[0], widen<Lanes>(level));
   if constexpr (parts == 2) return all_below(larger(values[0], values[1]), level);
   bool all = true;

@@ -23,8 +23,6 @@ constexpr std::ptrdiff_t least_strip_work = 1 << 17;
 /// In reverse the tape and the handed rows pass through the cache too, which tells where the second
 /// level is small, as before Zen 4. A lean block has no memory for larger rings.
 std::size_t cache_bytes(bool reverse, bool is_lean) {
-  static const char* span = getenv("SPAN");  // TEMP
-  if (span) return atoi(span) << 10;  // TEMP
   if (!__builtin_cpu_is("amd")) return 1024 << 10;
   static const bool is_small = sysconf(_SC_LEVEL2_CACHE_SIZE) < 1024 << 10;
   return reverse && (is_small || is_lean) ? 1300 << 10 : 2048 << 10;
@@ -325,8 +323,8 @@ void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) c
   hand(slice.rows.end, false);
 }
 
-/// Only the lines of the `row` below a cut have carries other than zero, so only theirs wait for the
-/// next strip, packed. Each has so many `fields`.
+/// Only the lines of the `row` below a cut have carries other than zero, so only theirs wait for
+/// the next strip, packed. Each has so many `fields`.
 void Wavefront::hand_carries(Run& run, std::span<const Line> row, Handover places,
                              std::size_t fields, bool takes) const {
   const std::size_t size = fields * line_width;
@@ -392,9 +390,8 @@ void Wavefront::pass_sums(Run& run, int n, int x) const {
 Lookahead Wavefront::lookahead(const Run& run, int x, Range sharers, int n) const {
   Range rows = run.rows;
   const Range planes = run.piece.planes;
-  const int end =
-      std::min(std::max(planes.end + replays(), run.piece.planes_at(stages() - 1).end),
-               awake_.planes().end);
+  const int end = std::min(std::max(planes.end + replays(), run.piece.planes_at(stages() - 1).end),
+                           awake_.planes().end);
   int taped_x = std::min(x + 1, awake_.planes().end - 1);
   if (x >= end) {
     if (run.next == nullptr) return {};

@@ -109,7 +109,8 @@ class Wavefront {
   Cuts cuts_;
   Seams seams_;
   LentScratch scratch_{Scratch::handed};
-  /// What is handed on at each front and stage. One strip after another works on it in place.
+  /// What is handed on at each front and stage. One strip after another takes it and leaves its
+  /// own.
   double* handed_ = nullptr;
 };
 
