@@ -13,6 +13,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Fewer instructions gave the kernel a tenth at most](kernel-instructions.md)
 - [What work the kernel can lose](kernel-work.md)
 - [A lean kernel: less to hold, and no faster](lean-kernel.md)
+- [The kernel on a full machine: a tenth from the caches, and nothing from the loops](kernel-fetches.md)
 - [Running parities: exact checks for flipped bits](parities.md)
 - [The stepper in three parts](stepper-parts.md)
 - [One Observable for each kind of output](observables.md)
