@@ -77,13 +77,14 @@ inline double final_pull(const model::Beat& beat, const BeatSums& sums) {
 struct Leeway {
   double least_smoothing = 0;  ///< As in an Alignment.
   bool frees_offsets = false;  ///< Whether those that are in doubt are fitted.
-  bool frees_filters = false;  ///< Likewise.
-  ADHEX_FIELDS(least_smoothing, frees_offsets, frees_filters)
+  /// With one form, the filters that are in doubt are fitted too.
+  model::FilterForms filter_forms = model::FilterForms::all;
+  ADHEX_FIELDS(least_smoothing, frees_offsets, filter_forms)
 };
 
 inline bool fits_signal_filter(const model::Beat& beat, const Leeway& leeway) {
   const model::OpenFilter open = beat.signals ? beat.signals->open_filter : model::OpenFilter();
-  return open.any() && (!open.in_doubt || leeway.frees_filters);
+  return open.any() && (!open.in_doubt || leeway.filter_forms != model::FilterForms::all);
 }
 
 /// Smoothed signals show little of a filter but its delay. With the offset held, a search would
@@ -102,6 +103,7 @@ inline model::Alignment given_alignment(const model::Beat& beat, const Leeway& l
   if (fits_signal_offset(beat, leeway)) given.signal_offset.reset();
   if (beat.signals) given.signal_filter = beat.signals->filter;
   if (fits_signal_filter(beat, leeway)) given.signal_filter.reset();
+  given.filter_forms = leeway.filter_forms;
   for (const model::Observable& output : observables_of(beat))
     given.gains[output.kind()] = output.term(beat).gain;
   return given;

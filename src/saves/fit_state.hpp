@@ -18,9 +18,10 @@ using fit::BeatState;
 struct SignalReading {
   bool frees_offsets = false;  ///< Whether it fits those that are in doubt.
   std::set<int> mirrored;      ///< The beats whose sites begin on the grid's other side.
-  bool frees_filters = false;  ///< As `frees_offsets`.
-  ADHEX_FIELDS(frees_offsets, mirrored, frees_filters)
+  model::FilterForms filter_forms = model::FilterForms::all;  ///< As in a driver::Leeway.
+  ADHEX_FIELDS(frees_offsets, mirrored, filter_forms)
 
+  bool tries_filters() const { return filter_forms != model::FilterForms::all; }
   bool operator==(const SignalReading&) const = default;
 };
 
@@ -42,8 +43,11 @@ struct Ending {
   double filter_saving = 0;
   bool may_be_window = false;  ///< Whether too few points lie at a sheet's walls to show them.
   std::vector<fit::Sample> samples;  ///< Those that its ensemble has drawn so far.
+  /// The register that is 1 where searches with other filters, about as good, have other fields.
+  std::optional<std::string> disputed;
   ADHEX_FIELDS(history, verdict, beats, set_aside, reading, radius, loss, ended_early, shows_level,
-               was_held_back, has_weak_site, has_rival, filter_saving, may_be_window, samples)
+               was_held_back, has_weak_site, has_rival, filter_saving, may_be_window, samples,
+               disputed)
 };
 
 /// One of a beat's several stimuli, which failed or nearly so in an evaluation.

@@ -121,6 +121,10 @@ Routine Rating::run() {
   for (const fit::Phase phase : fit::all_phases) co_await limit_trust_of_regions(phase, ops);
   add_trust_only_if_activated(ops);
   if (fitted_.ending.has_rival) fitted_.add_trust_only_in(agreed_name, ops);
+  if (const std::optional<std::string>& disputed = fitted_.ending.disputed) {
+    ops.emplace_back(fit::Combine{kept_name, {{-1, *disputed}}, 1});
+    fitted_.add_trust_only_in(kept_name, ops);
+  }
   if (!judge_sites_and_points()) {
     ops.emplace_back(fit::Combine{kept_name});
     fitted_.add_trust_only_in(kept_name, ops);

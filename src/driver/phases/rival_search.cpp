@@ -1,5 +1,9 @@
 #include "driver/phases/rival_search.hpp"
 
+#include <algorithm>
+
+#include "model/parameter_names.hpp"
+
 namespace adhex::driver {
 namespace {
 
@@ -23,6 +27,13 @@ double preference_for(const Search& rival, const Fitted& fitted) {
   const double saved = own + other > 0 ? 2 * (own - other) / (own + other) : 0;
   return saved * fitted.freedom().points + cost_of_suspect * (suspects_in(fitted.ending.beats) -
                                                               suspects_in(fitted.fit.runner.beats));
+}
+
+sweep::Names fitted_conductivities(const fit::Settings& settings) {
+  sweep::Names found;
+  for (const fit::Unknown& unknown : settings.unknowns)
+    std::ranges::copy_if(unknown.targets, std::back_inserter(found), model::is_conductivity);
+  return found;
 }
 
 void add_differing(const std::string& field, const fit::Multiple& other, double ratio,

@@ -7,8 +7,13 @@
 
 namespace adhex::driver {
 
+/// Two fields agree within this factor.
+inline constexpr double agreeing_ratio = 1.15;
+
 /// Twice the logarithm of the odds by which the recordings prefer the rival's fit.
 double preference_for(const Search& rival, const Fitted& fitted);
+
+sweep::Names fitted_conductivities(const fit::Settings& settings);
 
 /// Sets `marks` to 1 in the cells in which a fitted field is off `other` by over that ratio, either
 /// way. The others keep their 0 or 1.

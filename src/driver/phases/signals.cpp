@@ -8,7 +8,9 @@
 //
 // A recorder's low-pass looks like slow tissue too. So if any would lower the misfit, the search is
 // made again with the best filter at every step. That fit is taken if it is at all closer, or has
-// the lower loss: false tissue can match a filter as closely as the filter does.
+// the lower loss: false tissue can match a filter as closely as the filter does. A descent keeps
+// the form of filter and the clock that it first took, so each has a search of its own. Where those
+// that end about as low have other fields, nothing is trusted.
 //
 // A front that runs backwards gives much the same ECG upside down. So a beat with a negative gain
 // is searched again from the opposite side, and that fit is taken unless the recordings rule it
@@ -22,6 +24,7 @@
 
 #include "driver/phases/fitted.hpp"
 #include "driver/phases/own_search.hpp"
+#include "driver/phases/rival_search.hpp"
 #include "fit/objective.hpp"
 #include "model/observables/delay.hpp"
 #include "model/observables/names.hpp"
@@ -38,6 +41,9 @@ constexpr double telling_variances = 9;
 /// Those that a filter must save of a finished search's misfit, to be tried.
 constexpr double least_filter_saving = 0.25;
 
+/// The forms match a recorder's filter only roughly, so a loss within this factor decides nothing.
+constexpr double undecided_loss = 1.15;
+
 /// ms. Two fits whose stimuli all start this close together have found the same clock.
 constexpr double same_time = 0.25;
 
@@ -47,6 +53,22 @@ bool has_offset_in_doubt(const model::Beat& beat) {
 
 bool has_filter_in_doubt(const model::Beat& beat) {
   return beat.signals && beat.signals->open_filter.in_doubt;
+}
+
+/// Whether the job has asked for the best filter of any form.
+bool asks_for_filter(const model::Beat& beat) {
+  const model::OpenFilter open = beat.signals ? beat.signals->open_filter : model::OpenFilter();
+  return open.low_pass && open.causality && !open.in_doubt;
+}
+
+bool has_found_filter(const model::Problem& problem, const saves::Ending& search) {
+  for (std::size_t beat = 0; beat < search.beats.size(); ++beat) {
+    const model::Beat& given = problem.beats[beat];
+    if ((has_filter_in_doubt(given) || asks_for_filter(given)) &&
+        search.beats[beat].outcome.signal_filter.low_pass > 0)
+      return true;
+  }
+  return false;
 }
 
 std::optional<int> first_with_found_filter(const model::Problem& problem,
@@ -121,10 +143,10 @@ bool is_better(const model::Problem& problem, const saves::Ending& last,
   const bool is_more_upright =
       beats_upside_down(problem, last).size() < beats_upside_down(problem, best).size();
   if (is_more_upright) return preference > -margin;
-  if (first_with_found_filter(problem, last)) {
+  if (has_found_filter(problem, last) || has_found_filter(problem, best)) {
     const double saved = loss_of(best) - loss_of(last);
     const bool frees_more = last.reading.frees_offsets && !best.reading.frees_offsets;
-    if (!frees_more && !best.reading.frees_filters) return preference > 0 || saved > 0;
+    if (!frees_more) return saved > 0 || (preference > 0 && !has_found_filter(problem, best));
     // False tissue on another clock can make up for what the filter's form lacks. So only the share
     // of the misfit's fall counts that the regulariser has not cost.
     const double closer = Runner::misfit_of(best.beats) - Runner::misfit_of(last.beats);
@@ -146,7 +168,7 @@ Routine weigh_filters(Fit& fit) {
   saves::Ending& search = fit.saved.ending.value();
   for (int number = 0; number < std::ssize(fit.problem.beats); ++number) {
     const model::Beat& beat = fit.problem.beats[number];
-    if (!has_filter_in_doubt(beat) || search.reading.frees_filters) continue;
+    if (!has_filter_in_doubt(beat) || search.reading.tries_filters()) continue;
     const BeatOutcome& own = search.beats[number].outcome;
     model::Alignment open;
     open.signal_filter.reset();
@@ -175,16 +197,19 @@ std::vector<std::pair<Doubt, saves::SignalReading>> rivals_left(const model::Pro
     if (reading != trial.best.reading && std::ranges::count(trial.tried, reading) == 0)
       rivals.emplace_back(doubt, reading);
   };
-  const auto& [frees_offsets, mirrored, frees_filters] = trial.best.reading;
+  const auto& [frees_offsets, mirrored, forms] = trial.best.reading;
   const bool has_offsets = std::ranges::any_of(problem.beats, has_offset_in_doubt);
-  if (trial.best.filter_saving > least_filter_saving) {
-    add(Doubt::filter, {false, mirrored, true});  // Another clock may have stood in for the filter.
-    add(Doubt::offsets, {has_offsets, mirrored, true});
+  if (trial.best.filter_saving > least_filter_saving || has_found_filter(problem, trial.best)) {
+    // Another clock may have stood in for the filter.
+    for (const bool is_free : {false, has_offsets}) {
+      for (const auto form : {model::FilterForms::zero_phase, model::FilterForms::causal})
+        add(is_free ? Doubt::offsets : Doubt::filter, {is_free, mirrored, form});
+    }
   }
-  add(Doubt::offsets, {has_offsets, mirrored, frees_filters});
+  add(Doubt::offsets, {has_offsets, mirrored, forms});
   std::set<int> turned = beats_upside_down(problem, trial.best);
   turned.insert(mirrored.begin(), mirrored.end());
-  add(Doubt::direction, {frees_offsets, turned, frees_filters});
+  add(Doubt::direction, {frees_offsets, turned, forms});
   return rivals;
 }
 
@@ -232,16 +257,23 @@ class TryingSignals : public FitPhase {
         .best = saved_.best, .replaced = saved_.replaced, .tried = saved_.tried};
     if (search_.optimiser().reason().kind != fit::Reason::Kind::request)
       next.tried.push_back(saved_.reading);
-    if (is_better(fit_.problem, fit_.saved.ending.value(), next.best)) {
+    const bool has_won = is_better(fit_.problem, fit_.saved.ending.value(), next.best);
+    const std::optional<std::string> disputed = mark_disputes(next, has_won);
+    if (has_won) {
       co_await weigh_filters(fit_);
       podium_of(fit_, next).clear();
       ++next.replaced;
       next.best = fit_.saved.ending.value();
       podium_of(fit_, next).fill();
     }
+    next.best.disputed = disputed;
     try_next_reading(fit_, std::move(next));
   }
-  sweep::Names kept_registers() const override { return podium_of(fit_, saved_).registers(); }
+  sweep::Names kept_registers() const override {
+    sweep::Names names = podium_of(fit_, saved_).registers();
+    if (saved_.best.disputed) names.push_back(*saved_.best.disputed);
+    return names;
+  }
   Part part() const override { return Part::signals; }
   double fraction(double run) const override {
     constexpr double of_first = 0.9;  // Few fits need a further one.
@@ -252,6 +284,29 @@ class TryingSignals : public FitPhase {
   Preview preview() const override { return podium_of(fit_, saved_).preview(saved_.best); }
 
  private:
+  /// Compares the search that has just ended with the best so far. Returns the winner's marks.
+  std::optional<std::string> mark_disputes(const saves::TryingSignals& trial, bool has_won) {
+    const saves::Ending& last = fit_.saved.ending.value();
+    const saves::Ending& best = trial.best;
+    const bool is_undecided =
+        has_found_filter(fit_.problem, last) && has_found_filter(fit_.problem, best) &&
+        last.reading.mirrored == best.reading.mirrored &&
+        loss_of(has_won ? best : last) < undecided_loss * loss_of(has_won ? last : best);
+    if (!is_undecided && !has_won) return best.disputed;
+    std::optional<std::string> marks;
+    if (is_undecided) {
+      // A kept register never changes.
+      marks = sweep::fitted_name(fmt::format("disputed.{}", saved_.tried.size()));
+      fit_.ops.emplace_back(best.disputed ? fit::Combine{*marks, {{1, *best.disputed}}} : fit::Combine{*marks});
+      for (const std::string& field : fitted_conductivities(fit_.settings)) {
+        add_differing(field, {1, podium_of(fit_, trial).name(field)}, agreeing_ratio, *marks,
+                      fit_.ops);
+      }
+    }
+    if (best.disputed) fit_.ops.emplace_back(fit::Drop{{*best.disputed}});
+    return marks;
+  }
+
   saves::TryingSignals& saved_;
   OwnSearch search_;
 };
@@ -261,6 +316,7 @@ class TryingSignals : public FitPhase {
 bool may_try_signals(const model::Problem& problem) {
   return std::ranges::any_of(problem.beats, has_offset_in_doubt) ||
          std::ranges::any_of(problem.beats, has_filter_in_doubt) ||
+         std::ranges::any_of(problem.beats, asks_for_filter) ||
          std::ranges::any_of(problem.beats, has_direction_in_doubt);
 }
 

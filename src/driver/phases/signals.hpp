@@ -7,7 +7,7 @@
 namespace adhex::driver {
 
 inline Leeway leeway_of(const saves::SignalReading& reading, double least_smoothing = 0) {
-  return {least_smoothing, reading.frees_offsets, reading.frees_filters};
+  return {least_smoothing, reading.frees_offsets, reading.filter_forms};
 }
 
 bool may_try_signals(const model::Problem& problem);

@@ -14,7 +14,6 @@
 #include "driver/phases/probes.hpp"
 #include "driver/phases/rival_search.hpp"
 #include "fit/judgement.hpp"
-#include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 
 namespace adhex::driver {
@@ -29,8 +28,7 @@ using fit::Map;
 constexpr double safe_factor = 2;
 /// ms. A halved stimulus has failed if it is later than by its own duration and this.
 constexpr double most_delay = 2;
-/// Two fields agree within the first factor, and tell different stories beyond the second.
-constexpr double agreeing_ratio = 1.15;
+/// Two fields tell different stories beyond this factor.
 constexpr double contrary_ratio = 1.5;
 constexpr double fewest_cells = 3;
 /// Twice the logarithm of the odds at which the recordings decide between two fits.
@@ -41,13 +39,6 @@ const std::string marks_name = "weak.marks";
 const std::string spare_name = "weak.spare";
 
 fit::Drop drop_scratch() { return {{near_name, marks_name, spare_name}}; }
-
-sweep::Names fitted_conductivities(const fit::Settings& settings) {
-  sweep::Names found;
-  for (const fit::Unknown& unknown : settings.unknowns)
-    std::ranges::copy_if(unknown.targets, std::back_inserter(found), model::is_conductivity);
-  return found;
-}
 
 /// Two sums, of which the first counts the marked cells near the site.
 void add_count(const sweep::MarkSite& site, sweep::Ops& ops) {

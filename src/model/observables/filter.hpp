@@ -4,6 +4,7 @@
 // first value for ever, so the filter starts at rest.
 #pragma once
 
+#include <cstdint>
 #include <span>
 
 #include "base/fields.hpp"
@@ -21,6 +22,9 @@ struct Filter {
 
   bool operator==(const Filter&) const = default;
 };
+
+/// Which filters are tried where the causality is open.
+enum class FilterForms : std::uint8_t { all, zero_phase, causal };
 
 /// The parts of a filter that are not given. They are those that leave the least misfit.
 struct OpenFilter {

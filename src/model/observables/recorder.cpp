@@ -179,7 +179,7 @@ class RecorderSearch {
 };
 
 /// If its cutoff is open, each has some low-pass, but for the first, which has none.
-std::vector<Filter> forms_of(const Term& term) {
+std::vector<Filter> forms_of(const Term& term, FilterForms tried) {
   const OpenFilter& open = term.open_filter;
   std::vector<Filter> forms;
   const auto add = [&](const Filter& form) {
@@ -188,6 +188,7 @@ std::vector<Filter> forms_of(const Term& term) {
   if (open.low_pass) add(term.filter);
   for (const int order : usual_orders) {
     for (const bool is_causal : {false, true}) {
+      if (tried == (is_causal ? FilterForms::zero_phase : FilterForms::causal)) continue;
       add({open.low_pass ? highest_cutoff : term.filter.low_pass, term.filter.high_pass,
            open.order ? order : term.filter.order,
            open.causality ? is_causal : term.filter.is_causal});
@@ -214,14 +215,14 @@ void Recorder::gather(std::span<double> rows, std::size_t columns, double interv
 }
 
 Recorder best_recorder(const Waves& waves, const Beat& beat, std::optional<double> offset,
-                       std::optional<Filter> filter) {
+                       std::optional<Filter> filter, FilterForms forms) {
   const Term& term = beat.signals.value();
   if (waves.recorded.empty()) return {offset.value_or(0), filter.value_or(term.filter)};
   if (filter) return {offset ? *offset : best_offset(waves, beat, *filter), *filter};
   const RecorderSearch search(waves, beat, offset);
   RecorderSearch::Trial best{.recorder = {offset.value_or(0), term.filter}};
   std::optional<double> delay;
-  for (const Filter& form : forms_of(term)) {
+  for (const Filter& form : forms_of(term, forms)) {
     // A high-pass changes the waves too much for one scan to serve all its forms.
     if (!offset && (!delay || form.high_pass > 0))
       delay = best_offset(waves, beat, form) / waves.interval + lag_of(form, waves.interval);

@@ -20,6 +20,6 @@ struct Recorder {
 /// That which leaves the least misfit, with no first guess. Without a `filter`, it has the beat's
 /// own but for the Term::open_filter.
 Recorder best_recorder(const Waves& waves, const Beat& beat, std::optional<double> offset,
-                       std::optional<Filter> filter);
+                       std::optional<Filter> filter, FilterForms forms = FilterForms::all);
 
 }  // namespace adhex::model

@@ -86,7 +86,8 @@ struct Alignment {
   std::optional<double> signal_offset =
       0;  ///< As Term::offset. Without one, the loss finds the best.
   std::optional<Filter> signal_filter = Filter();  ///< Likewise.
-  ADHEX_FIELDS(offset, gains, least_smoothing, signal_offset, signal_filter)
+  FilterForms filter_forms = FilterForms::all;  ///< Those among which it does.
+  ADHEX_FIELDS(offset, gains, least_smoothing, signal_offset, signal_filter, filter_forms)
 };
 
 }  // namespace adhex::model

@@ -59,7 +59,7 @@ Alignment WaveformLoss::completed(const Values& values, Alignment alignment) con
     std::copy_n(&(*observed_)[row.first], columns, std::back_inserter(waves.recorded));
   });
   const Recorder best =
-      best_recorder(waves, beat_, alignment.signal_offset, alignment.signal_filter);
+      best_recorder(waves, beat_, alignment.signal_offset, alignment.signal_filter, alignment.filter_forms);
   alignment.signal_offset = best.offset;
   alignment.signal_filter = best.filter;
   return alignment;
