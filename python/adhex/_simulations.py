@@ -31,7 +31,7 @@ _LOSS_KEYS = (
     *("observed", "electrodes", "weights", "offset", "cotangent"),
     *("observed_traces", "trace_cotangent", "trace_weight", "gain"),
     *("observed_signals", "signal_cotangent", "signal_weight", "signal_gain", "signal_smoothing"),
-    *("signal_offset", "signal_filter"),
+    *("signal_offset", "signal_filter", "site_region"),
     *("repolarisation", "observed_repolarisation", "observed_apd", "repolarisation_weight"),
     *("repolarisation_cotangent", "final_state", "final_cotangent"),
 )

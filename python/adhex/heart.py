@@ -34,6 +34,18 @@ _VELOCITIES = {"velocity_l": 0.65, "velocity_t": 0.4}
 _FAST_VELOCITY = 1.7
 _STIMULUS = {"radius": STIMULUS_RADIUS_MM} | stimulus_for(9)  # Twice the fast layer's S/m.
 _MS_PER_MM = 1.5  # The run's length, for the heart's size.
+_FIT = {
+    "kind": "fit",
+    "beat": [
+        {
+            "observed_signals": "beat.csv",
+            "signal_gain": "groups",
+            "sites": "find",
+            "site_region": "endocardium.nii.gz",
+        }
+    ],
+    "fit": {"parameters": ["scale"], "bounds": {"scale": [0.4, 1.6]}, "iterations": 30},
+}
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -72,6 +84,7 @@ def _make_case(options: argparse.Namespace) -> None:
         fields = {
             "mask": np.ones(len(is_fast), np.uint8),
             "regions": np.where(is_fast, 3, np.where(anatomy.is_of_lv, 1, 2)).astype(np.uint8),
+            "endocardium": anatomy.fast_layer(1.5 * spacing).astype(np.uint8),
             "depth": anatomy.depth,
             "fibres": anatomy.fibres(*options.helix),
         } | {key: np.where(is_fast, _FAST_VELOCITY, slow) for key, slow in _VELOCITIES.items()}
@@ -80,7 +93,9 @@ def _make_case(options: argparse.Namespace) -> None:
         electrodes, scanner = anatomy.electrodes()
         rows = [f"{name},{x:.2f},{y:.2f},{z:.2f}\n" for name, (x, y, z) in electrodes.items()]
         (folder / "electrodes.csv").write_text("name,x,y,z\n" + "".join(rows), encoding="utf-8")
-        (folder / "job.toml").write_text(as_toml(_job(anatomy, size)), encoding="utf-8")
+        job = _job(anatomy, size)
+        for name, keys in {"job": job, "fit": job | _FIT}.items():
+            (folder / f"{name}.toml").write_text(as_toml(keys), encoding="utf-8")
         Job.load(folder / "job.toml").check()
 
     print(f"{cells.sum()} cells of {spacing:g} mm, {cells.sum() * spacing**3 / 1e3:.3g} ml", end="")

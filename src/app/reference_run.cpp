@@ -42,6 +42,7 @@ Outcome outcome_of(const model::ReferenceResult& found, const setup::PreparedWho
                              beat.held_out_signal_rms, beat.signal_gain});
     outcome.beats.back().signal_offset = beat.signal_offset;
     outcome.beats.back().signal_filter = beat.signal_filter;
+    outcome.beats.back().chest_gain = beat.chest_gain;
     if (beat.unrepolarised) {
       outcome.beats.back().repolarisation = {*beat.unrepolarised, beat.repolarisation_rms,
                                              beat.held_out_repolarisation_rms,

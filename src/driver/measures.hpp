@@ -103,6 +103,7 @@ inline model::Alignment given_alignment(const model::Beat& beat, const Leeway& l
   if (fits_signal_offset(beat, leeway)) given.signal_offset.reset();
   if (beat.signals) given.signal_filter = beat.signals->filter;
   if (fits_signal_filter(beat, leeway)) given.signal_filter.reset();
+  if (beat.signals && !beat.signals->chest_leads.empty()) given.chest_gain.reset();
   given.filter_forms = leeway.filter_forms;
   for (const model::Observable& output : observables_of(beat))
     given.gains[output.kind()] = output.term(beat).gain;
@@ -115,6 +116,7 @@ inline model::Alignment final_alignment(const model::Beat& beat, const BeatSums&
   model::Alignment best{.offset = final_offset(beat, sums),
                         .least_smoothing = leeway.least_smoothing,
                         .signal_offset = sums.signals.offset.value()};
+  if (const double chest_gain = sums.signals.chest_gain.value(); chest_gain > 0) best.chest_gain = chest_gain;
   if (beat.signals) best.signal_filter = sums.signals.filter_like(beat.signals->filter);
   for (const model::Observable& output : observables_of(beat))
     best.gains[output.kind()] = gain_of(output.term(beat), sums[output.kind()]);

@@ -75,6 +75,7 @@ BeatState beat_state(const model::Beat& beat, const model::BeatSums& sums,
   state.signal_weight = terms.signals.weight;
   outcome.signal_offset = sums.signals.offset.value();
   outcome.signal_filter = alignment.signal_filter.value();
+  if (beat.signals && !beat.signals->chest_leads.empty()) outcome.chest_gain = alignment.chest_gain;
   outcome.signal_gain = alignment.gains.signals;
   if (beat.has_recorded_signals()) outcome.signal_rms = terms.signals.outcome.rms;
   outcome.held_out_signal_rms = terms.signals.outcome.held_out_rms;

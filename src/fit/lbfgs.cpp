@@ -57,7 +57,7 @@ class Lbfgs final : public Descent {
     if (state_.stage == Stage::judge && !settings_.sources.empty())
       request.ops.emplace_back(SumEntries{model::gradient_name(model::sources_name)});
     if (state_.stage == Stage::evaluate || state_.stage == Stage::finish)
-      add_sources(sources_in_hand(), request.ops);
+      add_sources(kept_in(settings_.site_regions, sources_in_hand()), request.ops);
     for (const Unknown& unknown : settings_.unknowns) add_ops(unknown, request.ops);
     if (anisotropy_ && state_.stage == Stage::judge)
       request.ops.emplace_back(CountCrossed{*anisotropy_, state_.search.crossed_above()});
@@ -269,7 +269,9 @@ class Lbfgs final : public Descent {
     const Evaluated& before = history().empty() ? state_.evaluated : history().back().evaluated;
     Trial trial{state_.evaluated, state_.penalty, state_.penalty};
     trial.whole.sources = sources_in_hand();
-    trial.whole.source_slopes.assign(sums.begin(), sums.begin() + std::ssize(settings_.sources));
+    trial.whole.source_slopes =
+        free_slopes_in(settings_.site_regions, trial.whole.sources,
+                       {sums.begin(), sums.begin() + std::ssize(settings_.sources)});
     sums = sums.subspan(settings_.sources.size());
     for (const Unknown& unknown : settings_.unknowns) {
       if (!by_region()) trial.take_penalty(unknown, objective(), before, sums);

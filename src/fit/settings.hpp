@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "fit/site_region.hpp"
 #include "grid/box.hpp"
 
 namespace adhex::fit {
@@ -116,17 +117,23 @@ struct Settings {
   bool fields_first = false;             ///< Whether whole fields move before the sites' starts do.
   std::optional<RecoveryPlan> recovery;  ///< A fit that was stored before 0.6.0 has none.
   std::optional<Sampling> sampling;      ///< If set, each of the `members` gives a sample.
+  std::vector<SiteRegion> site_regions;
+  /// Other numbers for all sources, which explain the signals that they were found in about as
+  /// well.
+  std::vector<Values> rival_sources;
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
                timed_beats, blur, noise, coarse, planted, sources, members, grain, inside,
-               weighs_traces, smoothings, tolerance, fields_first, recovery, sampling)
+               weighs_traces, smoothings, tolerance, fields_first, recovery, sampling,
+               site_regions, rival_sources)
   /// Whether the recordings are dense enough to show more than the coarse grid holds.
   bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
   /// Nothing if the trial steps have the job's own.
   std::optional<double> trial_tolerance(double of_job) const;
   /// As for a Beat.
   std::uint32_t unwritten_fields() const {
-    if (sampling) return 0;
-    return recovery ? 1 : 2 + unwritten_before_recovery();
+    if (!site_regions.empty() || !rival_sources.empty()) return 0;
+    if (sampling) return 2;
+    return recovery ? 3 : 4 + unwritten_before_recovery();
   }
   std::uint32_t unwritten_before_recovery() const {
     if (fields_first) return 0;

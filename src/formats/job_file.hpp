@@ -135,6 +135,7 @@ struct BeatSpec {
   std::vector<StimulusSpec> inside;
   bool finds_sites = false;             ///< Whether more are to be found in the recording.
   std::optional<std::size_t> sites;     ///< How many there are in all, if the user knows.
+  std::optional<FieldSpec> site_region;  ///< Where they may lie.
   std::optional<FieldSpec> observed;    ///< A map, or electrodes.
   std::optional<FieldSpec> electrodes;  ///< Electrodes, where `observed` could be read either way.
   std::optional<FieldSpec> weights;
@@ -149,6 +150,7 @@ struct BeatSpec {
   std::optional<FieldSpec> signals;  ///< Their recording or their cotangent, as the term says.
   model::Term signal_term;
   bool signal_gain_given = false;
+  bool has_chest_gain = false;  ///< Whether its chest leads have a further one.
   bool signal_offset_given = false;
   bool signal_filter_given = false;
   double offset = 0;
@@ -173,6 +175,8 @@ struct BeatSpec {
   bool has_recorded_signals() const {
     return signal_term.observation == model::Observation::traces;
   }
+  /// Whether no recorded activation times stand beside them.
+  bool has_only_signals() const { return has_recorded_signals() && !observed && !electrodes; }
 };
 
 struct GridSpec {

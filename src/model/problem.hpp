@@ -1,8 +1,10 @@
 // What is computed: everything that a result's bits depend on, apart from the input arrays.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -131,11 +133,27 @@ struct Term {
   std::optional<std::vector<int>> held_out;
   Filter filter;  ///< Of signals: the recorder's.
   OpenFilter open_filter;
+  /// Those with a further gain, which is fitted: see observables/lead_groups.hpp.
+  std::vector<int> chest_leads;
   ADHEX_FIELDS(observation, weight, gain, fit_gain, smoothing, offset, offset_rule, held_out,
-               filter, open_filter)
+               filter, open_filter, chest_leads)
   std::uint32_t unwritten_fields() const {  ///< As for a Beat.
-    if (filter != Filter() || open_filter.any()) return 0;
-    return held_out || offset != 0 || offset_rule != Offset::given ? 2 : 5;
+    if (!chest_leads.empty()) return 0;
+    if (filter != Filter() || open_filter.any()) return 1;
+    return held_out || offset != 0 || offset_rule != Offset::given ? 3 : 6;
+  }
+
+  bool has_chest_gain(std::size_t lead) const {
+    return std::ranges::count(chest_leads, static_cast<int>(lead)) > 0;
+  }
+  /// Multiplies the chest leads among the rows of so many `columns`, which begin with that of the
+  /// lead `first`. It is its own transpose.
+  void raise_chest_leads(std::span<double> rows, std::size_t columns, double gain,
+                         std::size_t first = 0) const {
+    for (; !rows.empty(); rows = rows.subspan(columns)) {
+      if (!has_chest_gain(first++)) continue;
+      for (double& value : rows.first(columns)) value *= gain;
+    }
   }
 };
 
@@ -271,6 +289,12 @@ struct Beat {
   bool has_only_signals() const {
     return has_recorded_signals() && of_times() == Observation::none &&
            of_traces() == Observation::none;
+  }
+  /// Whether its sites are one of the many sets that explain its signals.
+  bool has_sites_from_signals() const {
+    const auto is_found = [](const Stimulus& site) { return site.smooth && site.smooth->found; };
+    return has_recorded_signals() && of_times() == Observation::none &&
+           std::ranges::any_of(stimuli, is_found);
   }
   /// Whether it yields anything as time goes on, which means something where no front travels.
   bool has_waveforms() const { return traced() || signals; }

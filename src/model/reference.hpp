@@ -36,6 +36,7 @@ struct ReferenceBeat {
   double signal_gain = 1;
   double signal_offset = 0;
   Filter signal_filter;
+  std::optional<double> chest_gain;
   std::optional<std::uint64_t> unrepolarised;  ///< Set if the beat has a Repolarisation.
   std::optional<double> repolarisation_rms;
   std::optional<double> held_out_repolarisation_rms;

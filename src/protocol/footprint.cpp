@@ -103,6 +103,9 @@ std::uint64_t memory_of_job(const Job& job) {
     bytes += beat.receivers.size() * sizeof(model::Receiver);
     for (const model::Stimulus& stimulus : beat.stimuli) bytes += stimulus.wavelet.size() * word;
   }
+  // A search has two more of its settings.
+  for (const fit::SiteRegion& region : job.fit.site_regions)
+    bytes += 2 * region.points.size() * (sizeof(Point) + word);
   return copies * bytes;
 }
 

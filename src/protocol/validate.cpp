@@ -349,6 +349,19 @@ void validate_sources(const Job& job, model::ReadoutKind readout) {
     bad_input("the fit's sources are not those of its beats");
   validate_ranges(job.fit.sources);
   validate_inside_starts(job);
+  for (const fit::SiteRegion& region : job.fit.site_regions) {
+    finite("a site_region", region);
+    positive("the width of a site_region", region.width);
+    const auto is_source = [&](std::size_t first) {
+      return first < numbers.size() && first % model::source_numbers == 0;
+    };
+    if (region.points.empty() || region.points.size() != region.cells.size() ||
+        std::ranges::min(region.cells) <= 0 || !std::ranges::all_of(region.sources, is_source))
+      bad_input("a site_region has no cells, or keeps what is no source");
+  }
+  for (const Values& rival : job.fit.rival_sources) {
+    if (rival.size() != numbers.size()) bad_input("the fit's rival sources are not like its own");
+  }
 }
 
 void validate_size(const Job& job) {

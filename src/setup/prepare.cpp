@@ -30,6 +30,7 @@
 #include "setup/sites/first_sources.hpp"
 #include "setup/sites/fit_sources.hpp"
 #include "setup/sites/inside_starts.hpp"
+#include "setup/sites/signal_sites.hpp"
 #include "setup/velocities/velocities.hpp"
 
 namespace adhex::setup {
@@ -247,10 +248,18 @@ class Preparation {
     }
   }
 
+  void find_sites_in_signals(const ForEachBlock& blocks) {
+    SignalSites& sites = signal_sites_.emplace(file_, shelf_, job_, leads_.value(), threads_);
+    for (std::size_t number = 0; BeatCutter& beat : beats_)
+      sites.place(number++, beat, blocks, site_notes_);
+    if (const std::optional<double> scale = sites.scale()) parameters_->start_scale_at(*scale);
+  }
+
   void cut() {
     const ForEachBlock blocks = [this](const auto& visit) { for_each_block(visit); };
     start_sources(blocks);
     parameters_->bound_scale(blocks);
+    if (leads_) find_sites_in_signals(blocks);
     std::optional<RegionCutter> regions;
     if (job_.kind == JobKind::fit && file_.fit.regions) {
       regions.emplace(Field(*file_.fit.regions, shelf_, job_.problem.grid), file_.wall_reach,
@@ -335,6 +344,7 @@ class Preparation {
     std::ranges::copy(file_.fit.notes, std::back_inserter(notes));
     if (file_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
     const std::set<SourcePlace> continued = settle_sources(file_, beats_, job_, notes);
+    if (signal_sites_) signal_sites_->settle(job_);
     if (file_.kind == JobKind::fit) settle_coarse_grid(file_, shelf_, mask_, job_, notes);
     settle_samples(file_, job_, notes);
     if (job_.fit.sampling) {
@@ -374,6 +384,7 @@ class Preparation {
   std::optional<LeadCutter> leads_;
   std::optional<Hash> given_leads_;
   std::list<BeatCutter> beats_;
+  std::optional<SignalSites> signal_sites_;
   std::optional<StencilSurvey> stencil_;
   std::optional<Survey> heart_;
   std::optional<Tuning> tuning_;

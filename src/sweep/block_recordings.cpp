@@ -72,8 +72,10 @@ void Block::rerecord_waveforms(const Rerecord& op, const model::Observable& of) 
     const model::Table table = of.table(*problem_, problem_->beats[op.beat]).value();
     const model::Recorder recorder{op.alignment.signal_offset.value(),
                                    op.alignment.signal_filter.value()};
-    for (Values* rows : {&values, &fitted})
+    for (Values* rows : {&values, &fitted}) {
       recorder.record(*rows, table.columns, problem_->dt * table.stride);
+      of.term(problem_->beats[op.beat]).raise_chest_leads(*rows, table.columns, op.alignment.chest_gain.value());
+    }
   }
   const double gain = op.alignment.gains[of.kind()];
   const std::uint64_t seed = 0 - op.seed - static_cast<std::uint64_t>(of.kind());

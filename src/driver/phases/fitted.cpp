@@ -62,6 +62,7 @@ sweep::Rerecord Fitted::rerecording(int beat, const std::string& draw) const {
                      Digest::key(draw + name),
                      {outcome.offset - given.clock, {1, outcome.gain, outcome.signal_gain}}};
   op.alignment.signal_offset = outcome.signal_offset;
+  op.alignment.chest_gain = outcome.chest_gain.value_or(1);
   op.alignment.signal_filter = outcome.signal_filter;
   for (const model::Observable& output : observables_of(given)) {
     if (output.term(given).observation != model::Observation::none)

@@ -149,7 +149,15 @@ bool Rating::judge_sites_and_points() const {
                     "sites. Record more, join regions, or give offsets and pin the sites.",
                     fitted_.freedom().placed, fitted_.freedom().unknowns));
   }
-  return moved.empty() && backwards.empty() && !ending.has_weak_site;
+  const bool has_open_sites =
+      std::ranges::any_of(fit_.problem.beats, &model::Beat::has_sites_from_signals);
+  if (has_open_sites) {
+    ending.verdict.remark(
+        Concern::moved_site,
+        "Its sites were found in the signals. Other sites in other tissue explain those about as "
+        "well, so no field has any trust.");
+  }
+  return moved.empty() && backwards.empty() && !ending.has_weak_site && !has_open_sites;
 }
 
 /// An electrode hears each cell by the slope of its lead field there. It counts as one point if

@@ -172,6 +172,7 @@ Routine weigh_filters(Fit& fit) {
     const BeatOutcome& own = search.beats[number].outcome;
     model::Alignment open;
     open.signal_filter.reset();
+    open.chest_gain.reset();
     open.signal_offset = own.signal_offset;
     open.gains.signals = own.signal_gain;
     const std::string signals = sweep::fitted_name(model::signals_name(number));

@@ -72,7 +72,7 @@ void read_freedom(const Section& table, StimulusSpec& spec) {
 
 /// A job that is no fit can only take the sites which the fit that it continues has found.
 void read_sites(const Entry& sites, const JobFile& job, bool continues, BeatSpec& beat) {
-  const bool can_find = job.kind == JobKind::fit ? beat.observed || beat.electrodes : continues;
+  const bool can_find = job.kind == JobKind::fit ? beat.observed || beat.electrodes || beat.has_recorded_signals() : continues;
   if (sites && sites.is_text() && sites.text() != "find") sites.reject("a number or \"find\"");
   if (sites && !sites.is_text()) {
     const auto given = static_cast<int>(beat.stimuli.size());
@@ -83,8 +83,20 @@ void read_sites(const Entry& sites, const JobFile& job, bool continues, BeatSpec
     if (sites) bad_input("{}: a beat with an initial state finds no site", sites.key());
     return;
   }
-  if (sites && !can_find) bad_input("{} needs a fit to recorded times", sites.key());
+  if (sites && !can_find) bad_input("{} needs a fit to recorded times or signals", sites.key());
   beat.finds_sites = can_find && (sites || beat.stimuli.empty());
+  if (job.kind == JobKind::fit && job.purpose != Purpose::misfit && sites && beat.has_only_signals() && !beat.stimuli.empty()) {
+    bad_input("{}: signals show all of a beat's sites or none, so leave out its stimuli or this key",
+              sites.key());
+  }
+}
+
+/// Only a fit moves sites, so any other job has no use for it.
+void read_site_region(const Entry& region, const JobFile& job, BeatSpec& beat) {
+  if (!region) return;
+  beat.site_region = region.array_name();
+  if (job.kind == JobKind::fit && !beat.has_only_signals())
+    bad_input("{} is for a beat that has observed_signals and no recorded times", region.key());
 }
 
 StimulusSpec read_stimulus(const Entry& entry, bool traced) {
@@ -176,7 +188,7 @@ BeatSpec read_beat(const Entry& entry, JobFile& job, bool continues, bool traced
     keys.insert(keys.end(), {"electrodes", "weights", "offset", "electrode_reach",
                              "observed_traces", "trace_cotangent", "trace_weight", "sites",
                              "observed_signals", "signal_cotangent", "signal_gain", "signal_offset",
-                             "signal_weight", "signal_smoothing", "signal_filter"});
+                             "signal_weight", "signal_smoothing", "signal_filter", "site_region"});
     std::ranges::move(keys_of_further_outputs(), std::back_inserter(keys));
   }
   const Section table = entry.section(keys);
@@ -192,6 +204,7 @@ BeatSpec read_beat(const Entry& entry, JobFile& job, bool continues, bool traced
   if (beat.timed) read_further_outputs(table, job, beat);
   if (beat.timed) read_times(table, beat);
   if (beat.timed) read_sites(table["sites"], job, continues, beat);
+  if (beat.timed) read_site_region(table["site_region"], job, beat);
   if (beat.stimuli.empty() && !beat.finds_sites && beat.states.initial.empty())
     bad_input("{} has no [[beat.stimulus]]", table.key());
   require_recording(table, job.kind, beat);

@@ -132,7 +132,11 @@ void read_beat_signals(const Section& table, const JobFile& job, BeatSpec& beat)
   if (table["signal_weight"]) term.weight = table["signal_weight"].positive();
   term.smoothing = table["signal_smoothing"] ? table["signal_smoothing"].between(0, 1e9) : 0;
   beat.signal_gain_given = static_cast<bool>(table["signal_gain"]);
-  std::tie(term.gain, term.fit_gain) = read_gain(table["signal_gain"], job.kind);
+  const Entry gain = table["signal_gain"];
+  beat.has_chest_gain = term.fit_gain = gain.is_text() && gain.text() == "groups";
+  if (gain.is_text() && !term.fit_gain && gain.text() != "fit")
+    gain.reject(R"(a number other than 0, "fit" or "groups")");
+  if (!term.fit_gain) std::tie(term.gain, term.fit_gain) = read_gain(gain, job.kind);
   beat.signal_filter_given = static_cast<bool>(table["signal_filter"]);
   if (beat.signal_filter_given) read_filter(table["signal_filter"], term);
   const Entry offset = table["signal_offset"];

@@ -51,6 +51,8 @@ Values as_recorded(const Result& result, int beat, const model::Observable& of,
     trace[column] = (of_leads ? found.signal_gain : found.gain) * simulated[{row, column, 0}];
   const model::Recorder recorder{found.signal_offset, found.signal_filter};
   if (of_leads) recorder.record(trace, trace.size(), problem.dt * table.stride);
+  of.term(problem.beats[beat])
+      .raise_chest_leads(trace, trace.size(), found.chest_gain.value_or(1), row);
   return trace;
 }
 

@@ -75,6 +75,7 @@ Json json_of(const BeatOutcome& beat) {
                              beat);
   if (beat.trace_rms) json["gain"] = beat.gain;
   if (beat.signal_rms) json["signal_gain"] = beat.signal_gain;
+  if (beat.chest_gain) json["chest_gain"] = *beat.chest_gain;
   if (beat.signal_rms) json["signal_offset"] = beat.signal_offset;
   if (beat.signal_rms) json["signal_filter"] = filter_json(beat.signal_filter);
   if (!beat.repolarisation) return json;

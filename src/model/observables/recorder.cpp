@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "model/numbers/math.hpp"
+#include "model/observables/lead_groups.hpp"
 
 namespace adhex::model {
 namespace {
@@ -49,11 +50,11 @@ class RecorderSearch {
     double misfit = INFINITY;
   };
 
-  RecorderSearch(const Waves& waves, const Beat& beat, std::optional<double> offset)
+  RecorderSearch(const Waves& waves, const Beat& beat, std::optional<double> offset, bool fits_cutoff)
       : waves_(waves),
         beat_(beat),
         offset_(offset),
-        fits_cutoff_(beat.signals.value().open_filter.low_pass),
+        fits_cutoff_(fits_cutoff),
         recorded_(waves.compared(waves.recorded)),
         highest_(log(std::min(highest_cutoff, highest_share * highest_frequency(waves.interval)))),
         lowest_(std::min(log(lowest_cutoff), highest_)) {}
@@ -112,14 +113,27 @@ class RecorderSearch {
   Trial moved(Filter form, Place place) const {
     if (moves_cutoff(form)) form.low_pass = exp(place[1]);
     const double free_offset = (place[0] - lag_of(form, waves_.interval)) * waves_.interval;
-    const Recorder recorder{offset_.value_or(free_offset), form};
+    Recorder recorder{offset_.value_or(free_offset), form};
     Values values = waves_.simulated;
     recorder.record(values, waves_.columns, waves_.interval);
     values = waves_.compared(std::move(values));
+    recorder.chest_gain = raise_chest_leads(values);
     const double gain = gain_for(beat_, inner(values, recorded_), inner(values, values));
     for (std::size_t i = 0; i < values.size(); ++i) values[i] = gain * values[i] - recorded_[i];
     const double misfit = inner(values, values);
     return {place, recorder, std::move(values), misfit};
+  }
+
+  /// By their best gain, which it returns.
+  double raise_chest_leads(Values& values) const {
+    if (beat_.signals.value().chest_leads.empty()) return 1;
+    const auto is_chest = [&](std::size_t i) { return waves_.is_chest[i / waves_.columns]; };
+    GroupSums sums;
+    for (std::size_t i = 0; i < values.size(); ++i)
+      sums.add(is_chest(i), values[i] * recorded_[i], values[i] * values[i]);
+    const double gain = sums.best_chest_gain(!has_direction_in_doubt(beat_));
+    for (std::size_t i = 0; i < values.size(); ++i) values[i] *= is_chest(i) ? gain : 1;
+    return gain;
   }
 
   /// Of the residuals. It is 0 along what is given.
@@ -218,11 +232,12 @@ Recorder best_recorder(const Waves& waves, const Beat& beat, std::optional<doubl
                        std::optional<Filter> filter, FilterForms forms) {
   const Term& term = beat.signals.value();
   if (waves.recorded.empty()) return {offset.value_or(0), filter.value_or(term.filter)};
-  if (filter) return {offset ? *offset : best_offset(waves, beat, *filter), *filter};
-  const RecorderSearch search(waves, beat, offset);
+  if (filter && term.chest_leads.empty())
+    return {offset ? *offset : best_offset(waves, beat, *filter), *filter};
+  const RecorderSearch search(waves, beat, offset, !filter && term.open_filter.low_pass);
   RecorderSearch::Trial best{.recorder = {offset.value_or(0), term.filter}};
   std::optional<double> delay;
-  for (const Filter& form : forms_of(term, forms)) {
+  for (const Filter& form : filter ? std::vector{*filter} : forms_of(term, forms)) {
     // A high-pass changes the waves too much for one scan to serve all its forms.
     if (!offset && (!delay || form.high_pass > 0))
       delay = best_offset(waves, beat, form) / waves.interval + lag_of(form, waves.interval);

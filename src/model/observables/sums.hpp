@@ -55,13 +55,14 @@ struct LossSums {
   /// w r and w r^2 of a fit's times that no front has reached.
   ExactSum unreached_residual;
   ExactSum unreached_square;
-  /// These three are those with which signals were compared, from the block that holds them.
+  /// These four are those with which signals were compared, from the block that holds them.
   ExactSum offset;        ///< ms
   ExactSum low_pass;      ///< Hz
   ExactSum filter_order;  ///< It is negative if the filter is not causal.
+  ExactSum chest_gain;    ///< It is 0 unless the beat has one.
   ADHEX_FIELDS(weight, residual, square, held_out_weight, held_out_square, unreached_weight,
                product, simulated_square, pull_weight, pull_residual, pull_square, never, late,
-               unreached_residual, unreached_square, offset, low_pass, filter_order)
+               unreached_residual, unreached_square, offset, low_pass, filter_order, chest_gain)
 
   void note(const Filter& filter);
   /// The one that was noted, whose high-pass is that of `given`.
@@ -87,7 +88,8 @@ struct Alignment {
       0;  ///< As Term::offset. Without one, the loss finds the best.
   std::optional<Filter> signal_filter = Filter();  ///< Likewise.
   FilterForms filter_forms = FilterForms::all;  ///< Those among which it does.
-  ADHEX_FIELDS(offset, gains, least_smoothing, signal_offset, signal_filter, filter_forms)
+  std::optional<double> chest_gain = 1;  ///< As `signal_offset`. See lead_groups.hpp.
+  ADHEX_FIELDS(offset, gains, least_smoothing, signal_offset, signal_filter, filter_forms, chest_gain)
 };
 
 }  // namespace adhex::model

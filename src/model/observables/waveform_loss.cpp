@@ -20,6 +20,7 @@ std::vector<int> steps_since_stimulus(const Beat& beat, int steps) {
 /// One waveform and its recording, both smoothed.
 struct WaveformLoss::Row {
   std::size_t first = 0;  ///< Its place among the block's values.
+  int number = 0;
   bool held_out = false;
   std::vector<std::size_t> counted;  ///< The columns that were recorded.
   Values delayed;                    ///< Not smoothed, and also between the recorded columns.
@@ -46,22 +47,24 @@ double WaveformLoss::smoothing_width(const Alignment& alignment) const {
 
 Recorder WaveformLoss::recorder(const Alignment& alignment) const {
   if (of_.kind() != Output::signals) return {};
-  return {alignment.signal_offset.value(), alignment.signal_filter.value()};
+  return {alignment.signal_offset.value(), alignment.signal_filter.value(), alignment.chest_gain.value()};
 }
 
 Alignment WaveformLoss::completed(const Values& values, Alignment alignment) const {
-  if (alignment.signal_offset && alignment.signal_filter) return alignment;
+  if (alignment.signal_offset && alignment.signal_filter && alignment.chest_gain) return alignment;
   const std::size_t columns = of_.table(problem_, beat_).value().columns;
   Waves waves{columns, interval(), smoothing_width(alignment)};
   for_each_row(values, {}, [&](const Row& row) {
     if (row.held_out) return;
     std::ranges::copy(row.delayed, std::back_inserter(waves.simulated));
     std::copy_n(&(*observed_)[row.first], columns, std::back_inserter(waves.recorded));
+    waves.is_chest.push_back(of_.term(beat_).has_chest_gain(row.number));
   });
   const Recorder best =
       best_recorder(waves, beat_, alignment.signal_offset, alignment.signal_filter, alignment.filter_forms);
   alignment.signal_offset = best.offset;
   alignment.signal_filter = best.filter;
+  alignment.chest_gain = best.chest_gain;
   return alignment;
 }
 
@@ -74,9 +77,11 @@ void WaveformLoss::for_each_row(const Values& values, const Alignment& alignment
   const Term term = of_.term(beat_);
   Row row;
   for (const int number : of_.rows_in(problem_, beat_, cells_.owned())) {
+    row.number = number;
     row.held_out = is_row_held_out(beat_, number, table.rows, term);
     row.delayed.assign(&values[row.first], &values[row.first] + columns);
     recorder(alignment).record(row.delayed, columns, interval());
+    term.raise_chest_leads(row.delayed, columns, recorder(alignment).chest_gain, number);
     row.counted.clear();
     row.simulated.assign(columns, 0);
     row.recorded.assign(columns, 0);
@@ -101,6 +106,7 @@ LossSums WaveformLoss::sums(const Values& values, const Alignment& alignment) co
   if (of_.kind() == Output::signals && !values.empty()) {
     settled = completed(values, alignment);
     sums.offset.add(settled.signal_offset.value());
+    if (!term.chest_leads.empty()) sums.chest_gain.add(settled.chest_gain.value());
     sums.note(settled.signal_filter.value());
   }
   for_each_row(values, settled, [&](const Row& row) {
@@ -140,6 +146,7 @@ Values WaveformLoss::pull(const Values& values, const Alignment& alignment,
       own[i] += term.weight * slope;
     }
     smooth_row(own, smoothing_width(alignment));
+    term.raise_chest_leads(own, own.size(), recorder(alignment).chest_gain, row.number);
     for (const std::size_t i : row.counted) pull[row.first + i] = own[i];
     recorder(alignment).gather(std::span(pull).subspan(row.first, own.size()), own.size(),
                                interval());

@@ -27,7 +27,7 @@ class WaveformLoss final : public Loss {
   double interval() const;                                   ///< ms between two columns.
   double smoothing_width(const Alignment& alignment) const;  ///< In columns.
   Recorder recorder(const Alignment& alignment) const;
-  /// With the best offset and filter, if it has none.
+  /// With the best offset, filter and chest gain, if it has none.
   Alignment completed(const Values& values, Alignment alignment) const;
   void for_each_row(const Values& values, const Alignment& alignment,
                     const std::function<void(const Row&)>& visit) const;

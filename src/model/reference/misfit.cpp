@@ -325,6 +325,7 @@ model::Recorder recorder_of(const Beat& beat, Waves waves) {
   for (std::size_t i = 0; i < waves.recorded.size(); ++i) {
     if (is_row_held_out(beat, i / waves.columns, leads, term)) waves.recorded[i] = NAN;
   }
+  for (std::size_t lead = 0; lead < leads; ++lead) waves.is_chest.push_back(term.has_chest_gain(lead));
   const bool fits_offset = term.offset_rule == Term::Offset::fitted;
   return best_recorder(waves, beat, fits_offset ? std::nullopt : std::optional(term.offset),
                        term.open_filter.any() ? std::nullopt : std::optional(term.filter));
@@ -370,10 +371,13 @@ void add_signals(const Problem& problem, int beat, const ReferenceInputs& inputs
         recorder_of(problem.beats[beat], {columns, interval, width, signals, given});
     Values delayed = signals;
     recorder.record(delayed, columns, interval);
+    term.raise_chest_leads(delayed, columns, recorder.chest_gain);
     part = relative(problem.beats[beat], term, columns,
                     triangle_sums(given, given, columns, width, NAN),
                     triangle_sums(delayed, given, columns, width, 0));
     part.slopes = triangle_sums(part.slopes, given, columns, width, 0);
+    term.raise_chest_leads(part.slopes, columns, recorder.chest_gain);
+    if (!term.chest_leads.empty()) misfit.summary.chest_gain = recorder.chest_gain;
     recorder.gather(part.slopes, columns, interval);
     misfit.summary.signal_offset = recorder.offset;
     misfit.summary.signal_filter = recorder.filter;

@@ -257,6 +257,12 @@ class BeatTaker {
     const Json& filter = earlier_.at(fmt::format("/beats/{}/signal_filter", own));
     if (spec.has_recorded_signals() && !spec.signal_filter_given && filter.is_object())
       spec.signal_term.open_filter = {true, true, true};
+    if (spec.has_recorded_signals() && !spec.signal_gain_given && had_chest_gain(own))
+      spec.has_chest_gain = spec.signal_term.fit_gain = true;
+  }
+
+  bool had_chest_gain(std::size_t own) const {
+    return earlier_.at(fmt::format("/beats/{}/chest_gain", own)).is_number();
   }
 
   /// A preview states neither. The best ones for its fields are those that its fit had.
@@ -284,7 +290,8 @@ class BeatTaker {
     if (spec.has_recorded_signals() && !spec.signal_gain_given) {
       const auto gain = number_of("signal_gain", {"observed_signals"});
       spec.signal_term.gain = gain.value_or(1);
-      spec.signal_term.fit_gain = !gain;
+      spec.has_chest_gain = had_chest_gain(own);
+      spec.signal_term.fit_gain = !gain || spec.has_chest_gain;
     }
     if (spec.has_recorded_signals() && !spec.signal_offset_given)
       spec.signal_term.offset = number_of("signal_offset", {"observed_signals"}).value_or(0);

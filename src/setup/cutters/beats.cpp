@@ -105,6 +105,13 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
   take_stimuli(shelf, problem.grid);
   take_receivers(shelf, problem.grid, mask);
   if (leads) beat_.signals = spec_.signal_term;
+  if (leads && spec_.has_chest_gain) {
+    const std::size_t chest = (beat_.signals.value().chest_leads = leads->chest_leads()).size();
+    if (chest == 0 || chest == leads->signals().leads.size()) {
+      bad_input(R"({}.signal_gain is "groups", which needs chest leads, called V1, V2 and so on, and others)",
+                spec_.key);
+    }
+  }
   if (leads && spec_.signals) {
     const SignalCutter& recording = signals_.emplace(*spec_.signals, shelf, beat_, *leads);
     beat_.signals.value().held_out =
@@ -144,6 +151,7 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
 
 void BeatCutter::take_stimuli(ArrayShelf& shelf, const Grid& grid) {
   sources_.clear();
+  if (beat_.signals) beat_.signals->offset = spec_.signal_term.offset;
   for (const StimulusSpec& stimulus : spec_.stimuli) {
     Source& source = sources_.emplace_back();
     source.stimulus = stimulus.stimulus;
@@ -235,6 +243,12 @@ std::vector<TimedPoint> BeatCutter::sample_times(const ForEachBlock& blocks) con
     cut_times(unsent, all);
   });
   return all.some();
+}
+
+model::Waves BeatCutter::fitted_signals(const TimeSpec& time) const {
+  const double duration = time.duration ? *time.duration : time.dt.value() * time.steps.value();
+  const double interval = time.trace_interval.value();
+  return signals_.value().fitted(std::ceil(duration / interval), interval);
 }
 
 /// Such points do nothing to the loss, but would count in full as neighbours and in the verdict.

@@ -26,9 +26,11 @@ class BeatCutter {
 
   /// Before any block is cut: a sample of the times that would count in the loss.
   std::vector<TimedPoint> sample_times(const ForEachBlock& blocks) const;
+  /// Likewise, the recorded signals that would.
+  model::Waves fitted_signals(const TimeSpec& time) const;
   /// In a fit, counts the weights that are next to nothing as 0. It comes before all cutting.
   void drop_idle_weights(const ForEachBlock& blocks);
-  /// Takes the stimuli of its BeatSpec, also once they have been placed anew.
+  /// Takes the stimuli of its BeatSpec and its signals' offset, also once they have been placed anew.
   void take_stimuli(ArrayShelf& shelf, const Grid& grid);
 
   void cut(const Block& block);

@@ -1,5 +1,7 @@
 #include "setup/cutters/leads.hpp"
 
+#include <numbers>
+
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -180,6 +182,41 @@ std::vector<std::size_t> LeadCutter::flagged(const Reporter& reporter) const {
     if (std::ranges::any_of(leads_[lead].parts, is_bad)) leads.push_back(lead);
   }
   return leads;
+}
+
+std::vector<int> LeadCutter::chest_leads() const {
+  std::vector<int> found;
+  for (int lead = 0; lead < std::ssize(leads_); ++lead) {
+    const std::string& name = leads_[lead].name;
+    if (name.size() > 1 && name[0] == 'V' && name[1] >= '1' && name[1] <= '9') found.push_back(lead);
+  }
+  return found;
+}
+
+std::vector<Values> LeadCutter::fields_of(const std::vector<int>& leads, const Cells& cells) const {
+  const auto of_electrode = [&](std::size_t number) {
+    const std::vector<Point>& positions = signals_.positions;
+    if (number >= positions.size()) return read_lead_field(fields_[number - positions.size()], cells);
+    const double least = signals_.electrode_radius * signals_.electrode_radius;
+    Values field(cells.owned_count());
+    cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
+      const double square = squared_distance(cells.grid().position(cell), positions[number]);
+      field[i] = 1 / (4 * std::numbers::pi * signals_.sigma_bath * std::sqrt(square + least));
+    });
+    return field;
+  };
+  std::vector<Values> fields(leads.size(), Values(cells.owned_count()));
+  for (int electrode = 0; electrode < signals_.electrodes(); ++electrode) {
+    Values own;
+    for (std::size_t lead = 0; lead < leads.size(); ++lead) {
+      for (const model::Lead::Part& part : signals_.leads[leads[lead]].parts) {
+        if (part.electrode != electrode) continue;
+        if (own.empty()) own = of_electrode(electrode);
+        for (std::size_t i = 0; i < own.size(); ++i) fields[lead][i] += part.weight * own[i];
+      }
+    }
+  }
+  return fields;
 }
 
 void LeadCutter::cut(const Block& block) const {

@@ -18,6 +18,12 @@ class LeadCutter {
   /// The leads with an electrode that a flag in the table of positions leaves out.
   std::vector<std::size_t> flagged(const Reporter& reporter) const;
 
+  /// The numbers of the leads that are called as those on the chest are: "V" and a digit.
+  std::vector<int> chest_leads() const;
+
+  /// The field z of each of these leads, at the owned cells.
+  std::vector<Values> fields_of(const std::vector<int>& leads, const Cells& cells) const;
+
   /// Cuts the lead fields.
   void cut(const Block& block) const;
 

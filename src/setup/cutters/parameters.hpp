@@ -21,6 +21,9 @@ class ParameterCutter {
   /// Narrows the bounds of "scale" to keep each of its targets inside its own.
   void bound_scale(const ForEachBlock& for_each_block);
 
+  /// Has a fit of "scale" start there, unless it goes on from an earlier one.
+  void start_scale_at(double scale) { first_scale_ = scale; }
+
   /// Returns the parameters that are fields, padded. A fit's are its first guess.
   Fields cut(const Block& block);
   /// For each block, with what cut() gave.
@@ -76,6 +79,7 @@ class ParameterCutter {
   const JobFile& file_;
   Job& job_;
   bool checks_bounds_ = true;
+  std::optional<double> first_scale_;
   std::list<Source> sources_;
   std::map<std::string, Source> continued_;  ///< Of FitSpec::continued.
   /// At each corner of a fit's bounds, where bit u puts unknown u at its lower one.

@@ -27,6 +27,20 @@ std::vector<int> SignalCutter::recorded_leads() const {
   return leads;
 }
 
+model::Waves SignalCutter::fitted(double samples, double interval) const {
+  const model::Term& term = beat_.signals.value();
+  const auto columns = static_cast<std::size_t>(std::min(samples, static_cast<double>(rows_.columns)));
+  model::Waves waves{.columns = columns, .interval = interval};
+  const std::size_t leads = rows_.values.size() / std::max<std::size_t>(rows_.columns, 1);
+  for (std::size_t lead = 0; lead < leads; ++lead) {
+    const double factor = is_row_held_out(beat_, lead, leads, term) ? NAN : term.gain < 0 ? -1 : 1;
+    for (const double value : std::span(rows_.values).subspan(lead * rows_.columns, columns))
+      waves.recorded.push_back(factor * value);
+    waves.is_chest.push_back(term.has_chest_gain(lead));
+  }
+  return waves;
+}
+
 void SignalCutter::lay_on_samples(const model::Problem& problem, Notes& notes) {
   const model::Signals& signals = problem.signals.value();
   const std::size_t samples = signals.samples_before(problem.steps);

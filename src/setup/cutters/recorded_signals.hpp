@@ -1,6 +1,7 @@
 // A beat's recorded signals, or their cotangent: a row for each lead.
 #pragma once
 
+#include "model/observables/delay.hpp"
 #include "setup/cutters/leads.hpp"
 #include "setup/cutters/traces.hpp"
 
@@ -14,6 +15,9 @@ class SignalCutter {
 
   /// Those with any value. A cotangent has none.
   std::vector<int> recorded_leads() const;
+
+  /// Until they are laid on the samples: the first so many samples of a recording, with NaN in the leads that are held out.
+  model::Waves fitted(double samples, double interval) const;
 
   /// Gives each row a value for each sample, once those are known. A recording gets NaN after its
   /// end.

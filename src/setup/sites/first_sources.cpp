@@ -20,21 +20,12 @@ namespace {
 constexpr double usual_slowness = 2;  // ms/mm
 constexpr std::size_t most_found = 16;
 constexpr std::size_t points_for_a_found_site = 25;
-constexpr double found_duration = 2;  // ms
 /// In the distances over which voltage diffuses while a site is paced, or while its cells fire.
 constexpr double found_radius = 1.8;
 /// A wider sphere keeps its charge to a few percent.
 constexpr double few_cells = 3;
 /// Firing takes so many of the membrane's shortest time constants.
 constexpr double time_to_fire = 5.5;
-
-double widest_spacing(const Grid& grid) {
-  double widest = 0;
-  for (int axis = 0; axis < 3; ++axis) {
-    if (!grid.thin(axis)) widest = std::max(widest, grid.spacing[axis]);
-  }
-  return widest > 0 ? widest : std::ranges::max(grid.spacing);
-}
 
 model::Smooth smooth_of(const StimulusSpec& spec, const Grid& grid, bool masked) {
   model::Smooth smooth{.start = spec.start,
@@ -191,7 +182,7 @@ class Placer {
       if (numbers.size() > model::source_speed)  // It has left the grid.
         site = problem_.grid.position(nearest_cell(problem_.grid, site));
       if (earlier->entrance) site = earlier->entrance->site;
-      beat_.stimuli.push_back(found_source(site, numbers[model::source_start],
+      beat_.stimuli.push_back(found_source(file_, beat_, problem_.grid, {site, numbers[model::source_start]},
                                            numbers[model::source_radius], earlier->amplitude));
     }
     if (!beat_.stimuli.empty() && !file_.fit.continued_sources.empty()) return;
@@ -362,19 +353,7 @@ class Placer {
     const double spread = diffusivity > 0 ? std::sqrt(diffusivity * time) : 0;
     const double radius = std::max(found_radius * spread, 2 * widest_spacing(problem_.grid));
     const double rest = equation_of(problem_).info().states.front().initial;
-    return found_source(position, start, radius, value("threshold") - rest);
-  }
-
-  StimulusSpec found_source(const Point& position, double start, double radius,
-                            double amplitude) const {
-    StimulusSpec spec{.key = fmt::format("{}'s site near {} mm", beat_.key, describe(position)),
-                      .stimulus = {.center = position, .radius = radius, .amplitude = amplitude},
-                      .start = start,
-                      .duration = found_duration,
-                      .pinned = false,
-                      .found = true};
-    spec.stimulus.smooth = smooth_of(spec, problem_.grid, file_.grid.mask.has_value());
-    return spec;
+    return found_source(file_, beat_, problem_.grid, {position, start}, radius, value("threshold") - rest);
   }
 
   bool is_fitted(const std::string& name) const {
@@ -409,6 +388,44 @@ class Placer {
 
 }  // namespace
 
+double widest_spacing(const Grid& grid) {
+  double widest = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!grid.thin(axis)) widest = std::max(widest, grid.spacing[axis]);
+  }
+  return widest > 0 ? widest : std::ranges::max(grid.spacing);
+}
+
+StimulusSpec found_source(const JobFile& file, const BeatSpec& beat, const Grid& grid,
+                          const TimedPoint& site, double radius, double amplitude) {
+  StimulusSpec spec{.key = fmt::format("{}'s site near {} mm", beat.key, describe(site.position)),
+                    .stimulus = {.center = site.position, .radius = radius, .amplitude = amplitude},
+                    .start = site.time,
+                    .duration = found_duration,
+                    .pinned = false,
+                    .found = true};
+  spec.stimulus.smooth = smooth_of(spec, grid, file.grid.mask.has_value());
+  return spec;
+}
+
+bool take_sites_found_earlier(JobFile& file, std::size_t beat, ArrayShelf& shelf,
+                              const model::Problem& problem) {
+  auto& continued = file.fit.continued_sources;
+  const auto of_beat = [&](const auto& entry) { return entry.first.first == beat; };
+  const auto first = std::ranges::find_if(continued, of_beat);
+  const auto count = static_cast<std::size_t>(std::ranges::count_if(continued, of_beat));
+  if (file.purpose != Purpose::misfit &&
+      (count == 0 || !first->second.same_recording || file.beats[beat].sites.value_or(count) != count)) {
+    std::erase_if(continued, of_beat);
+    return false;
+  }
+  const std::vector<TimedPoint> no_times;
+  Placer placer(file, beat, no_times, shelf, problem);
+  placer.add_sites_found_earlier();
+  placer.hold_pinned_sites();
+  return true;
+}
+
 void make_sources(BeatSpec& beat, const Grid& grid, bool masked) {
   for (StimulusSpec& spec : beat.stimuli) {
     if (!spec.pinned) spec.stimulus.smooth = smooth_of(spec, grid, masked);
@@ -423,7 +440,7 @@ void keep_charge(model::Stimulus& source, const Grid& grid) {
 bool has_sources_to_place(const JobFile& file, const BeatSpec& beat) {
   const bool moves = file.kind == JobKind::fit && (beat.observed || beat.electrodes) &&
                      !std::ranges::all_of(beat.stimuli, &StimulusSpec::pinned);
-  return moves || beat.finds_sites;
+  return moves || (beat.finds_sites && !(file.fits() && beat.has_only_signals()));
 }
 
 void place_sources(JobFile& file, std::size_t beat, std::vector<TimedPoint> points,

@@ -6,6 +6,19 @@
 
 namespace adhex::setup {
 
+inline constexpr double found_duration = 2;  ///< ms, of a site that is found in a recording.
+
+/// Along the axes that have several cells.
+double widest_spacing(const Grid& grid);
+
+StimulusSpec found_source(const JobFile& file, const BeatSpec& beat, const Grid& grid,
+                          const TimedPoint& site, double radius, double amplitude);
+
+/// Gives the beat the sites that the fit which the job continues found in the same recording.
+/// Returns whether there are any.
+bool take_sites_found_earlier(JobFile& file, std::size_t beat, ArrayShelf& shelf,
+                              const model::Problem& problem);
+
 /// Makes each stimulus of the beat that is not pinned smooth.
 void make_sources(BeatSpec& beat, const Grid& grid, bool masked);
 
