@@ -23,6 +23,8 @@ constexpr int tries_of_the_clock = 4;
 const std::size_t most_sites = tune("S_MOST", 12);
 /// These are in the misfit's logarithm.
 const double price_of_a_site = tune("S_PRICE", 0.05);
+const double price_of_speed = tune("S_PS", 0);
+const double price_of_gain = tune("S_PG", 0);
 const double hottest = tune("S_HOT", 0.1);
 const double coldest = tune("S_COLD", 0.01);
 /// The coarse heart's own error is so large that a search that ends this much higher is as good.
@@ -149,8 +151,9 @@ class Annealer {
   }
 
   double cost_of(const Excitation& summed, const TickClock& clock, std::size_t sites) const {
+    const double ls = model::log(clock.tick / question_.travel.tick), lg = model::log(clock.chest_gain);
     return model::log(question_.signals.misfit(summed, clock) + least_misfit) +
-           price_of_a_site * static_cast<double>(sites);
+           price_of_speed * ls * ls + price_of_gain * lg * lg + price_of_a_site * static_cast<double>(sites);
   }
 
   bool accepts(double cost) {
@@ -208,7 +211,7 @@ class Annealer {
     const double stretch = 1 + 0.1 * small();
     const double middle = question_.signals.middle();
     const TickClock tried{middle + (clock_.zero - middle) * stretch + 8 * small() * clock_.tick,
-                          clock_.tick * stretch};
+                          clock_.tick * stretch, clock_.chest_gain * (1 + 0.2 * small())};
     const double speed = question_.travel.tick / tried.tick;
     const int first = std::ranges::min(sites_, {}, &TimedCandidate::start).start;
     if (speed >= question_.speeds[0] && speed <= question_.speeds[1] &&
