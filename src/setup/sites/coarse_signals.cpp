@@ -48,10 +48,23 @@ CoarseSignals::CoarseSignals(const model::Waves& recording, const model::Filter&
     columns_.push_back(
         {LeadValues::of([&](std::size_t lead) { return std::isnan(mean(lead)) ? 0 : mean(lead); }),
          LeadValues::of([&](std::size_t lead) { return !std::isnan(mean(lead)); })});
-    for (const double value : columns_.back().recorded.list()) size_ += value * value;
+  }
+  const double early = getenv("S_EARLY") ? atof(getenv("S_EARLY")) : 1e6;
+  const double low = getenv("S_LOW") ? atof(getenv("S_LOW")) : 1e6;
+  Values envelope;
+  std::array<double, 12> of_lead{};
+  for (const Column& column : columns_) {
+    double square = 0;
+    for (int l = 0; const double value : column.recorded.list()) square += value * value, of_lead[l++] += value * value;
+    envelope.push_back(std::max(square, envelope.empty() ? 0 : envelope.back()));
+  }
+  for (std::size_t i = 0; i < columns_.size(); ++i) {
+    const double e = envelope[std::min(i + 2, envelope.size() - 1)] / envelope.back();
+    const LeadValues w = LeadValues::of([&](std::size_t l) { return (1 + early) / (e + early) * (1 + low) / (of_lead[l] / std::ranges::max(of_lead) + low); });
+    for (const double value : (columns_[i].recorded * columns_[i].recorded * w).list()) size_ += value;
+    columns_[i] = {columns_[i].recorded * w, columns_[i].counts * w};
   }
   find_taps(filter, step, samples);
-  whiten();
 }
 
 /// Fourth powers of the slopes leave noise and T waves little say.
@@ -102,67 +115,24 @@ double CoarseSignals::misfit(const Excitation& summed, const TickClock& clock) c
     const double ticks = first + column * apart;
     simulated[column] = summed_at(summed, ticks + half) - summed_at(summed, ticks - half);
   }
-  const LeadValues gains = LeadValues::of(
-      [&](std::size_t lead) { return lead < is_chest_.size() && is_chest_[lead] ? clock.chest_gain : 1; });
   LeadValues products;
   LeadValues squares;
-  LeadValues before;
   for (int column = 0; column < count; ++column) {
     LeadValues value;
     for (const auto& [delay, factor] : taps_)
       value += simulated[std::clamp(column - delay, 0, count - 1)] * factor;
-    const LeadValues now = whitened(value * gains * columns_[column].counts);
-    value = now - std::exchange(before, now) * memory_;
     products += value * columns_[column].recorded;
-    squares += value * value;
+    squares += value * value * columns_[column].counts;
   }
-  double product = 0, square = 1e-30;
-  for (double x : products.list()) product += x;
-  for (double x : squares.list()) square += x;
-  return 2 - 2 * product / std::sqrt(square * size_);
-}
-
-LeadValues CoarseSignals::whitened(const LeadValues& values) const {
-  LeadValues sum;
-  const auto list = values.list();
-#pragma GCC unroll 12
-  for (std::size_t lead = 0; lead < list.size(); ++lead) sum += whitening_[lead] * list[lead];
-  return sum;
-}
-
-void CoarseSignals::whiten() {
-  constexpr std::size_t n = 12;
-  const double ridge = getenv("S_RIDGE") ? atof(getenv("S_RIDGE")) : 1e3;
-  memory_ = getenv("S_MEM") ? atof(getenv("S_MEM")) : 0;
-  std::array<std::array<double, n>, n> c{};
-  for (const Column& column : columns_) {
-    const auto list = column.recorded.list();
-    for (std::size_t i = 0; i < n; ++i)
-      for (std::size_t j = 0; j < n; ++j) c[i][j] += list[i] * list[j] / size_;
-  }
-  for (std::size_t i = 0; i < n; ++i) {
-    c[i][i] += ridge;
-    for (std::size_t j = 0; j <= i; ++j) {
-      for (std::size_t k = 0; k < j; ++k) c[i][j] -= c[i][k] * c[j][k];
-      c[i][j] = i == j ? std::sqrt(c[i][j]) : c[i][j] / c[j][j];
-    }
-  }
-  for (std::size_t lead = 0; lead < n; ++lead) {
-    std::array<double, n> x{};
-    x[lead] = 1;
-    for (std::size_t i = 0; i < n; ++i) {
-      for (std::size_t k = 0; k < i; ++k) x[i] -= c[i][k] * x[k];
-      x[i] /= c[i][i];
-    }
-    whitening_[lead] = LeadValues::of([&](std::size_t i) { return x[i]; });
-  }
-  size_ = 0;
-  LeadValues before;
-  for (Column& column : columns_) {
-    const LeadValues now = whitened(column.recorded);
-    column.recorded = now - std::exchange(before, now) * memory_;
-    for (const double value : column.recorded.list()) size_ += value * value;
-  }
+  model::GroupSums sums;
+  const auto product = products.list();
+  const auto square = squares.list();
+  for (std::size_t lead = 0; lead < product.size(); ++lead)
+    sums.add(lead < is_chest_.size() && is_chest_[lead], product[lead], square[lead]);
+  static const double pg = getenv("S_PG") ? atof(getenv("S_PG")) : 0;
+  const double gain = sums.best_chest_gain();
+  const double off = (gain - 1) * (gain - 1) / gain;
+  return std::min((1 - sums.explained(gain) / size_) * (1 + pg * off), 1 - sums.explained(1) / size_);
 }
 
 }  // namespace adhex::setup

@@ -48,7 +48,6 @@ using Excitation = std::array<LeadValues, 2 * TravelTimes::longest + 2>;
 struct TickClock {
   double zero = 0;  ///< ms
   double tick = 0;  ///< ms
-  double chest_gain = 1;
 
   double at(double ticks) const { return zero + tick * ticks; }
 };
@@ -81,10 +80,6 @@ class CoarseSignals {
   void find_middle(const model::Waves& recording, std::size_t lag);
   void find_taps(const model::Filter& filter, double interval, std::size_t samples);
 
-  LeadValues whitened(const LeadValues& values) const;
-  void whiten();
-  std::array<LeadValues, CoarseHeart::most_leads> whitening_;
-  float memory_ = 0;
   std::vector<bool> is_chest_;
   double upstroke_;
   double middle_ = 0;

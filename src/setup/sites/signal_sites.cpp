@@ -25,7 +25,7 @@ const double share_of_speed = tuned("S_SPEED", 0.86);
 constexpr double error_of_speed = 1.08;
 /// An upstroke is spread over so many of its time constants, or of a box's crossings, or ticks.
 const double spread_of_upstroke = tuned("S_UP", 4);
-constexpr double least_ticks_of_upstroke = 8;
+constexpr double least_ticks_of_upstroke = 4;
 /// Of the charge that a site needs to fire and to make up for what drains from it.
 constexpr double safety_of_a_site = 3;
 /// The share of the longest travel time by which the run begins before the first site.

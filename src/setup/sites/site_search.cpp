@@ -3,6 +3,8 @@
 #include <cfloat>
 #include <cstring>
 #include <numeric>
+#include <sstream>
+#include "setup/cutters/distances.hpp"
 
 #include "base/hash.hpp"
 #include "base/numerics.hpp"
@@ -19,12 +21,12 @@ double tune(const char* name, double usual) { return getenv(name) ? atof(getenv(
 const int searches = tune("S_CHAINS", 16);
 const int rounds_of_a_search = tune("S_ROUNDS", 4000);
 const int tries_of_a_site = tune("S_TRIES", 16);
-constexpr int tries_of_the_clock = 4;
+constexpr int tries_of_the_clock = 2;
 const std::size_t most_sites = tune("S_MOST", 12);
 /// These are in the misfit's logarithm.
 const double price_of_a_site = tune("S_PRICE", 0.05);
 const double price_of_speed = tune("S_PS", 0);
-const double price_of_gain = tune("S_PG", 0);
+const double jumps = tune("S_JUMP", 0.2);
 const double hottest = tune("S_HOT", 0.1);
 const double coldest = tune("S_COLD", 0.01);
 /// The coarse heart's own error is so large that a search that ends this much higher is as good.
@@ -54,16 +56,27 @@ class Annealer {
     for (TimedCandidate& site : sites_) site = {below(candidates().size()), first_start};
   }
 
-  void anneal(int rounds, double from, std::size_t most) {
+  void reseed(std::uint64_t seed) { seed_ = seed; }
+  double price_ = price_of_a_site;
+  void anneal(int rounds, double from, double to, std::size_t most) {
     sites_.resize(std::min(sites_.size(), most));
     cost_ = INFINITY;
     for (int round = 0; round < rounds; ++round) {
-      temperature_ = from * model::exp(model::log(coldest / from) * round / rounds);
+      temperature_ = from * model::exp(model::log(to / from) * round / rounds);
       const bool may_add = !question_.count && sites_.size() < most;
       try_site(below(sites_.size() + (may_add ? 1 : 0)));
     }
   }
 
+  void oracle(const char* text) {
+    std::istringstream in(text);
+    sites_.clear();
+    clock_ = {-1.5 - 20 * question_.travel.tick, question_.travel.tick};
+    for (double x, y, z, t; in >> x >> y >> z >> t;) {
+      auto it = std::ranges::min_element(candidates(), {}, [&](auto& c) { return distance(question_.heart.nodes[c.node].site, Point{x, y, z}); });
+      sites_.push_back({int(it - candidates().begin()), 20 + int(t / clock_.tick)});
+    }
+  }
   std::size_t count() const { return sites_.size(); }
   double cost() const { return cost_; }
   /// Puts the sites first that excite the most nodes.
@@ -151,9 +164,9 @@ class Annealer {
   }
 
   double cost_of(const Excitation& summed, const TickClock& clock, std::size_t sites) const {
-    const double ls = model::log(clock.tick / question_.travel.tick), lg = model::log(clock.chest_gain);
+    const double ls = model::log(clock.tick / question_.travel.tick);
     return model::log(question_.signals.misfit(summed, clock) + least_misfit) +
-           price_of_speed * ls * ls + price_of_gain * lg * lg + price_of_a_site * static_cast<double>(sites);
+           price_of_speed * ls * ls + price_ * static_cast<double>(sites);
   }
 
   bool accepts(double cost) {
@@ -165,16 +178,16 @@ class Annealer {
   /// Some other place or start for the site, or a new one ahead of the `rest`.
   TimedCandidate another(const std::optional<TimedCandidate>& site, const Ticks& rest) {
     const double kind = share();
-    if (!site || kind < 0.2) {
+    if (!site || kind < jumps) {
       const int candidate = below(candidates().size());
       const int passing = rest[candidates()[candidate].node];
       if (passing == never_excited) return {candidate, site.value().start};
-      return {candidate, passing - 1 - static_cast<int>(100 * share() * share())};
+      return {candidate, passing - 1 - static_cast<int>(50 * share() * share())};
     }
     const std::vector<int>& near = candidates()[site->candidate].near;
-    const double outwards = kind < 0.4 ? 0 : share() * share();
+    const double outwards = kind < jumps + 0.15 ? 0 : share() * share();
     return {near[static_cast<std::size_t>(outwards * static_cast<double>(near.size()))],
-            site->start + static_cast<int>(std::round(24 * small()))};
+            site->start + static_cast<int>(std::round(14 * small()))};
   }
 
   /// That of this number, or a new one. The others' excitation is summed only once for all tries.
@@ -195,6 +208,7 @@ class Annealer {
       site = tried;
       summed_ = summed;
     };
+    if (cost_ == INFINITY) attempt(site);
     for (int count = 0; count < tries_of_a_site; ++count) {
       const TimedCandidate tried = another(site, rest);
       if (tried.start >= 0 && tried.start <= TravelTimes::longest &&
@@ -210,8 +224,8 @@ class Annealer {
   void try_clock() {
     const double stretch = 1 + 0.1 * small();
     const double middle = question_.signals.middle();
-    const TickClock tried{middle + (clock_.zero - middle) * stretch + 8 * small() * clock_.tick,
-                          clock_.tick * stretch, clock_.chest_gain * (1 + 0.2 * small())};
+    const TickClock tried{middle + (clock_.zero - middle) * stretch + 4 * small() * clock_.tick,
+                          clock_.tick * stretch};
     const double speed = question_.travel.tick / tried.tick;
     const int first = std::ranges::min(sites_, {}, &TimedCandidate::start).start;
     if (speed >= question_.speeds[0] && speed <= question_.speeds[1] &&
@@ -261,11 +275,26 @@ std::vector<Explanation> explain_signals(const SiteQuestion& question, int threa
   const std::vector<LeadValues> weights = weights_of(question);
   std::vector<Annealer> all;
   for (int seed = 0; seed < searches; ++seed) all.emplace_back(question, weights, seed);
-  parallel_for(all.size(), threads, [&](std::size_t i) {
-    const FlushSubnormals flush;
-    all[i].anneal(rounds_of_a_search, hottest, question.count.value_or(most_sites));
-    all[i].order_sites();
-  });
+  const int stages = tune("S_STAGES", 20);
+  const auto temperature = [&](int stage) { return hottest * model::exp(model::log(coldest / hottest) * stage / stages); };
+  for (int stage = 0; stage < stages; ++stage) {
+    parallel_for(all.size(), threads, [&](std::size_t i) {
+      const FlushSubnormals flush;
+      if (getenv("S_ORACLE") && stage == 0) all[i].oracle(getenv("S_INIT"));
+      all[i].price_ = std::lerp(tune("S_PRICE0", price_of_a_site), price_of_a_site, std::min(1.0, 1.5 * stage / stages));
+      all[i].anneal(rounds_of_a_search / stages, temperature(stage), temperature(stage + 1), question.count.value_or(most_sites));
+      all[i].order_sites();
+    });
+    std::vector<int> order(all.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, {}, [&](int i) { return all[i].cost(); });
+    if (getenv("S_TRACE")) fmt::print(stderr, "T {:.3f} {:.2f} {:.2f} {:.2f} K {}\n", temperature(stage), all[order[0]].cost(), all[order[all.size() / 2]].cost(), all[order.back()].cost(), all[order[0]].count());
+    for (int k = 0; stage + 1 < stages && k < tune("S_CULL", 0); ++k) {
+      Annealer* worst = &all[order[all.size() - 1 - k]];
+      std::destroy_at(worst);
+      std::construct_at(worst, all[order[k]])->reseed(1000 * (stage + 1) + k);
+    }
+  }
   if (const char* dump = getenv("S_DUMP")) {
     FILE* file = fopen(dump, "w");
     for (auto& n : question.heart.nodes) fmt::print(file, "{} {} {} {} ", n.place[0], n.place[1], n.place[2], n.mass);
@@ -296,7 +325,7 @@ std::vector<Explanation> explain_signals(const SiteQuestion& question, int threa
   std::vector<Explanation> found(good.size());
   parallel_for(good.size(), threads, [&](std::size_t i) {
     const FlushSubnormals flush;
-    if (good[i]->count() > count) good[i]->anneal(rounds_of_a_search / 8, 2 * coldest, count);
+    if (good[i]->count() > count) good[i]->anneal(rounds_of_a_search / 8, 2 * coldest, coldest, count);
     found[i] = good[i]->explanation();
     found[i].apart = rms_difference(question.heart, map, good[i]->map());
   });

@@ -8,7 +8,7 @@ namespace adhex::setup {
 
 struct TravelTimes {
   /// A time is a whole number of ticks, and about the longest of all is this one.
-  static constexpr int longest = 255;
+  static constexpr int longest = 127;
 
   /// The nodes are padded to a multiple of this, for vectors.
   static constexpr std::size_t padding = 8;
