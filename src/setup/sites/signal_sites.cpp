@@ -20,7 +20,7 @@ double tuned(const char* name, double usual) { return getenv(name) ? atof(getenv
 const double feet_of_blur = tuned("S_BLUR", 2.1);
 constexpr double feet_of_a_site = 2.8;
 /// A front on the coarse heart's links is about right with this share of a plane front's speed.
-const double share_of_speed = tuned("S_SPEED", 0.86);
+const double share_of_speed = tuned("S_SPEED", 0.92);
 /// The factor by which that may be off.
 constexpr double error_of_speed = 1.08;
 /// An upstroke is spread over so many of its time constants, or of a box's crossings, or ticks.
