@@ -52,7 +52,8 @@ std::string continuation(const Submission& submission) {
     if (beat.fit_gain) recordings.back()["gain"] = "fit";
     recordings.back()["signal_gain"] = beat.signals ? beat.signals->gain : 1;
     if (beat.signals && beat.signals->fit_gain) recordings.back()["signal_gain"] = "fit";
-    if (beat.signals && !beat.signals->chest_leads.empty()) recordings.back()["signal_gain"] = "groups";
+    if (beat.signals && !beat.signals->chest_leads.empty())
+      recordings.back()["signal_gain"] = "groups";
     recordings.back()["signal_offset"] = beat.signals ? beat.signals->offset : 0;
     if (beat.signals && beat.signals->offset_rule == model::Term::Offset::fitted)
       recordings.back()["signal_offset"] = "fit";

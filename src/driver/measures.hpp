@@ -116,7 +116,8 @@ inline model::Alignment final_alignment(const model::Beat& beat, const BeatSums&
   model::Alignment best{.offset = final_offset(beat, sums),
                         .least_smoothing = leeway.least_smoothing,
                         .signal_offset = sums.signals.offset.value()};
-  if (const double chest_gain = sums.signals.chest_gain.value(); chest_gain > 0) best.chest_gain = chest_gain;
+  if (const double chest_gain = sums.signals.chest_gain.value(); chest_gain > 0)
+    best.chest_gain = chest_gain;
   if (beat.signals) best.signal_filter = sums.signals.filter_like(beat.signals->filter);
   for (const model::Observable& output : observables_of(beat))
     best.gains[output.kind()] = gain_of(output.term(beat), sums[output.kind()]);

@@ -54,7 +54,8 @@ struct BeatOutcome {
   std::optional<double> chest_gain;  ///< Set if its chest leads have a further gain.
   ADHEX_FIELDS(misfit, offset, rms, held_out_rms, unactivated, late, trace_rms, held_out_trace_rms,
                gain, unreached, findings, computed_share, ran_densely, at_guess, signal_rms,
-               held_out_signal_rms, signal_gain, repolarisation, signal_offset, signal_filter, chest_gain)
+               held_out_signal_rms, signal_gain, repolarisation, signal_offset, signal_filter,
+               chest_gain)
 };
 
 }  // namespace adhex

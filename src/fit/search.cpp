@@ -201,7 +201,8 @@ bool Search::has_settled(const Settings& settings) const {
 /// Goes to the minimum of the parabola through the two losses and the first slope, within limits.
 Search::Next Search::shorten(const Trial& trial, double loss, const Settings& settings) {
   const double slope = promised(trial);
-  const bool moved = trial.record[Record::ss] > 0 || kept_in(settings.site_regions, trial.whole.sources) != history_.back().sources;
+  const bool moved = trial.record[Record::ss] > 0 ||
+                     kept_in(settings.site_regions, trial.whole.sources) != history_.back().sources;
   if (++rejected_ < (whole_ ? most_rejected_shifts : most_rejected) && moved) {
     const double share = -slope / (2 * (loss - history_.back().loss - slope));
     length_ *= share > 0.1 ? std::min(share, 0.5) : 0.1;

@@ -133,11 +133,11 @@ struct BeatSpec {
   std::vector<StimulusSpec> stimuli;
   /// If any of those has been moved out of the grid, all as they were before.
   std::vector<StimulusSpec> inside;
-  bool finds_sites = false;             ///< Whether more are to be found in the recording.
-  std::optional<std::size_t> sites;     ///< How many there are in all, if the user knows.
+  bool finds_sites = false;              ///< Whether more are to be found in the recording.
+  std::optional<std::size_t> sites;      ///< How many there are in all, if the user knows.
   std::optional<FieldSpec> site_region;  ///< Where they may lie.
-  std::optional<FieldSpec> observed;    ///< A map, or electrodes.
-  std::optional<FieldSpec> electrodes;  ///< Electrodes, where `observed` could be read either way.
+  std::optional<FieldSpec> observed;     ///< A map, or electrodes.
+  std::optional<FieldSpec> electrodes;   ///< Electrodes, where `observed` could be read either way.
   std::optional<FieldSpec> weights;
   std::optional<FieldSpec> cotangent;
   PositionsSpec receivers;

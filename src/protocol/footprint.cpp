@@ -205,7 +205,8 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   // With signals it also marks the cells that its searches dispute.
   const bool searches_again =
       !job.fit.inside.empty() || (job.kind == JobKind::fit && problem.signals);
-  const std::uint64_t for_starts = searches_again ? wanted + 3 * job.fit.inside.size() + (problem.signals ? 2 : 0) : 0;
+  const std::uint64_t for_starts =
+      searches_again ? wanted + 3 * job.fit.inside.size() + (problem.signals ? 2 : 0) : 0;
   const bool adds_widely = equation.info().wide_adjoint && problem.beats.size() > 1 &&
                            (job.kind == JobKind::gradient || job.kind == JobKind::verify);
   const std::uint64_t outputs =

@@ -250,7 +250,7 @@ class Preparation {
 
   void find_sites_in_signals(const ForEachBlock& blocks) {
     SignalSites& sites = signal_sites_.emplace(file_, shelf_, job_, leads_.value(), threads_);
-    for (std::size_t number = 0; BeatCutter& beat : beats_)
+    for (std::size_t number = 0; BeatCutter & beat : beats_)
       sites.place(number++, beat, blocks, site_notes_);
     if (const std::optional<double> scale = sites.scale()) parameters_->start_scale_at(*scale);
   }

@@ -74,7 +74,8 @@ void Block::rerecord_waveforms(const Rerecord& op, const model::Observable& of) 
                                    op.alignment.signal_filter.value()};
     for (Values* rows : {&values, &fitted}) {
       recorder.record(*rows, table.columns, problem_->dt * table.stride);
-      of.term(problem_->beats[op.beat]).raise_chest_leads(*rows, table.columns, op.alignment.chest_gain.value());
+      of.term(problem_->beats[op.beat])
+          .raise_chest_leads(*rows, table.columns, op.alignment.chest_gain.value());
     }
   }
   const double gain = op.alignment.gains[of.kind()];

@@ -1,9 +1,12 @@
 """A fit is not trusted if a cause other than its fields explains the recordings better."""
 
+import importlib
+
 import adhex
 import numpy as np
 import pytest
 from brief_beats import STIMULUS
+from harness import ROOT
 from scipy import signal
 
 FIT = {"parameters": ["scale"], "bounds": {"scale": [0.2, 3]}, "iterations": 40}
@@ -134,3 +137,14 @@ def test_an_unfiltered_ecg_has_the_fit_that_is_told_so(local, smoothing):
     assert tried.info["verdict"] == told.info["verdict"] and tried["trust"].any()
     assert np.array_equal(tried["sigma_l"], told["sigma_l"])
     assert tried.info["effort"]["cell_steps"] == told.info["effort"]["cell_steps"]
+
+
+@pytest.mark.parametrize(("seed", "has_trust"), [(3024, True), (3058, False)])
+def test_the_wrong_form_of_filter_or_clock_has_no_trust(local, monkeypatch, seed, has_trust):
+    """The first sheet needs a search for each form. The second fits two clocks about as well."""
+    monkeypatch.syspath_prepend(ROOT / "bench")
+    trial = importlib.import_module("fit_rivals").ecg(np.random.default_rng(seed), True, local)
+    trust = trial.result["trust"][..., 0]
+    is_false = abs(trial.result["sigma_l"][..., 0] / trial.truth - 1) > 0.2
+    assert not trust[is_false].any()
+    assert np.median(trust) > 0.25 or not has_trust

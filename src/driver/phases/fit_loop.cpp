@@ -81,7 +81,8 @@ Routine FitLoop::save() {
   co_await runner.await_kept();
   sweep::Names kept = fit_.saved.ending ? fit_.fitted_registers() : sweep::Names();
   std::ranges::transform(kept, kept.begin(), sweep::fitted_name);
-  if (fit_.saved.ending && fit_.saved.ending->disputed) kept.push_back(*fit_.saved.ending->disputed);
+  if (fit_.saved.ending && fit_.saved.ending->disputed)
+    kept.push_back(*fit_.saved.ending->disputed);
   std::ranges::move(phase_->kept_registers(), std::back_inserter(kept));
   if (const Search* search = phase_->search())
     std::ranges::move(search->kept_registers(), std::back_inserter(kept));

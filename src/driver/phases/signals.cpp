@@ -298,7 +298,8 @@ class TryingSignals : public FitPhase {
     if (is_undecided) {
       // A kept register never changes.
       marks = sweep::fitted_name(fmt::format("disputed.{}", saved_.tried.size()));
-      fit_.ops.emplace_back(best.disputed ? fit::Combine{*marks, {{1, *best.disputed}}} : fit::Combine{*marks});
+      fit_.ops.emplace_back(best.disputed ? fit::Combine{*marks, {{1, *best.disputed}}}
+                                          : fit::Combine{*marks});
       for (const std::string& field : fitted_conductivities(fit_.settings)) {
         add_differing(field, {1, podium_of(fit_, trial).name(field)}, agreeing_ratio, *marks,
                       fit_.ops);

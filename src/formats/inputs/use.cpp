@@ -201,8 +201,8 @@ std::string other_level_in(const std::string& name) {
 
 Use use_of(const FieldSpec& spec, const JobFile& file) {
   static const std::map<std::string, Use::Kind> by_key{
-      {"mask", Use::mask},           {"region", Use::mask},        {"regions", Use::labels},
-      {"fibres", Use::fibres},       {"observed", Use::times},     {"electrodes", Use::times},
+      {"mask", Use::mask},           {"region", Use::mask},         {"regions", Use::labels},
+      {"fibres", Use::fibres},       {"observed", Use::times},      {"electrodes", Use::times},
       {"receivers", Use::positions}, {"positions", Use::positions}, {"site_region", Use::mask}};
   if (spec.key.starts_with("signals.lead_fields")) return {Use::parameter, "kOhm"};
   for (const BeatSpec& beat : file.beats) {

@@ -72,7 +72,9 @@ void read_freedom(const Section& table, StimulusSpec& spec) {
 
 /// A job that is no fit can only take the sites which the fit that it continues has found.
 void read_sites(const Entry& sites, const JobFile& job, bool continues, BeatSpec& beat) {
-  const bool can_find = job.kind == JobKind::fit ? beat.observed || beat.electrodes || beat.has_recorded_signals() : continues;
+  const bool can_find = job.kind == JobKind::fit
+                            ? beat.observed || beat.electrodes || beat.has_recorded_signals()
+                            : continues;
   if (sites && sites.is_text() && sites.text() != "find") sites.reject("a number or \"find\"");
   if (sites && !sites.is_text()) {
     const auto given = static_cast<int>(beat.stimuli.size());
@@ -85,9 +87,11 @@ void read_sites(const Entry& sites, const JobFile& job, bool continues, BeatSpec
   }
   if (sites && !can_find) bad_input("{} needs a fit to recorded times or signals", sites.key());
   beat.finds_sites = can_find && (sites || beat.stimuli.empty());
-  if (job.kind == JobKind::fit && job.purpose != Purpose::misfit && sites && beat.has_only_signals() && !beat.stimuli.empty()) {
-    bad_input("{}: signals show all of a beat's sites or none, so leave out its stimuli or this key",
-              sites.key());
+  if (job.kind == JobKind::fit && job.purpose != Purpose::misfit && sites &&
+      beat.has_only_signals() && !beat.stimuli.empty()) {
+    bad_input(
+        "{}: signals show all of a beat's sites or none, so leave out its stimuli or this key",
+        sites.key());
   }
 }
 

@@ -22,7 +22,7 @@ struct Waves {
   double interval = 1;  ///< ms between two columns.
   double width = 0;     ///< Of the smoothing, in columns.
   Values simulated;
-  Values recorded;  ///< NaN where there is none.
+  Values recorded;             ///< NaN where there is none.
   std::vector<bool> is_chest;  ///< Whether each row has the further gain of the chest leads.
 
   /// Those rows as the loss takes them: smoothed, and 0 where nothing was recorded.

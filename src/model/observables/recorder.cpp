@@ -50,7 +50,8 @@ class RecorderSearch {
     double misfit = INFINITY;
   };
 
-  RecorderSearch(const Waves& waves, const Beat& beat, std::optional<double> offset, bool fits_cutoff)
+  RecorderSearch(const Waves& waves, const Beat& beat, std::optional<double> offset,
+                 bool fits_cutoff)
       : waves_(waves),
         beat_(beat),
         offset_(offset),

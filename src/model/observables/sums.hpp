@@ -87,9 +87,10 @@ struct Alignment {
   std::optional<double> signal_offset =
       0;  ///< As Term::offset. Without one, the loss finds the best.
   std::optional<Filter> signal_filter = Filter();  ///< Likewise.
-  FilterForms filter_forms = FilterForms::all;  ///< Those among which it does.
-  std::optional<double> chest_gain = 1;  ///< As `signal_offset`. See lead_groups.hpp.
-  ADHEX_FIELDS(offset, gains, least_smoothing, signal_offset, signal_filter, filter_forms, chest_gain)
+  FilterForms filter_forms = FilterForms::all;     ///< Those among which it does.
+  std::optional<double> chest_gain = 1;            ///< As `signal_offset`. See lead_groups.hpp.
+  ADHEX_FIELDS(offset, gains, least_smoothing, signal_offset, signal_filter, filter_forms,
+               chest_gain)
 };
 
 }  // namespace adhex::model

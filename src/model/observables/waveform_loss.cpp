@@ -47,7 +47,8 @@ double WaveformLoss::smoothing_width(const Alignment& alignment) const {
 
 Recorder WaveformLoss::recorder(const Alignment& alignment) const {
   if (of_.kind() != Output::signals) return {};
-  return {alignment.signal_offset.value(), alignment.signal_filter.value(), alignment.chest_gain.value()};
+  return {alignment.signal_offset.value(), alignment.signal_filter.value(),
+          alignment.chest_gain.value()};
 }
 
 Alignment WaveformLoss::completed(const Values& values, Alignment alignment) const {
@@ -60,8 +61,8 @@ Alignment WaveformLoss::completed(const Values& values, Alignment alignment) con
     std::copy_n(&(*observed_)[row.first], columns, std::back_inserter(waves.recorded));
     waves.is_chest.push_back(of_.term(beat_).has_chest_gain(row.number));
   });
-  const Recorder best =
-      best_recorder(waves, beat_, alignment.signal_offset, alignment.signal_filter, alignment.filter_forms);
+  const Recorder best = best_recorder(waves, beat_, alignment.signal_offset,
+                                      alignment.signal_filter, alignment.filter_forms);
   alignment.signal_offset = best.offset;
   alignment.signal_filter = best.filter;
   alignment.chest_gain = best.chest_gain;

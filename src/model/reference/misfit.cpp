@@ -325,7 +325,8 @@ model::Recorder recorder_of(const Beat& beat, Waves waves) {
   for (std::size_t i = 0; i < waves.recorded.size(); ++i) {
     if (is_row_held_out(beat, i / waves.columns, leads, term)) waves.recorded[i] = NAN;
   }
-  for (std::size_t lead = 0; lead < leads; ++lead) waves.is_chest.push_back(term.has_chest_gain(lead));
+  for (std::size_t lead = 0; lead < leads; ++lead)
+    waves.is_chest.push_back(term.has_chest_gain(lead));
   const bool fits_offset = term.offset_rule == Term::Offset::fitted;
   return best_recorder(waves, beat, fits_offset ? std::nullopt : std::optional(term.offset),
                        term.open_filter.any() ? std::nullopt : std::optional(term.filter));

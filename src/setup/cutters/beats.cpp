@@ -108,8 +108,9 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
   if (leads && spec_.has_chest_gain) {
     const std::size_t chest = (beat_.signals.value().chest_leads = leads->chest_leads()).size();
     if (chest == 0 || chest == leads->signals().leads.size()) {
-      bad_input(R"({}.signal_gain is "groups", which needs chest leads, called V1, V2 and so on, and others)",
-                spec_.key);
+      bad_input(
+          R"({}.signal_gain is "groups", which needs chest leads, called V1, V2 and so on, and others)",
+          spec_.key);
     }
   }
   if (leads && spec_.signals) {

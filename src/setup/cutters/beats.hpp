@@ -30,7 +30,8 @@ class BeatCutter {
   model::Waves fitted_signals(const TimeSpec& time) const;
   /// In a fit, counts the weights that are next to nothing as 0. It comes before all cutting.
   void drop_idle_weights(const ForEachBlock& blocks);
-  /// Takes the stimuli of its BeatSpec and its signals' offset, also once they have been placed anew.
+  /// Takes the stimuli of its BeatSpec and its signals' offset, also once they have been placed
+  /// anew.
   void take_stimuli(ArrayShelf& shelf, const Grid& grid);
 
   void cut(const Block& block);

@@ -188,7 +188,8 @@ std::vector<int> LeadCutter::chest_leads() const {
   std::vector<int> found;
   for (int lead = 0; lead < std::ssize(leads_); ++lead) {
     const std::string& name = leads_[lead].name;
-    if (name.size() > 1 && name[0] == 'V' && name[1] >= '1' && name[1] <= '9') found.push_back(lead);
+    if (name.size() > 1 && name[0] == 'V' && name[1] >= '1' && name[1] <= '9')
+      found.push_back(lead);
   }
   return found;
 }
@@ -196,7 +197,8 @@ std::vector<int> LeadCutter::chest_leads() const {
 std::vector<Values> LeadCutter::fields_of(const std::vector<int>& leads, const Cells& cells) const {
   const auto of_electrode = [&](std::size_t number) {
     const std::vector<Point>& positions = signals_.positions;
-    if (number >= positions.size()) return read_lead_field(fields_[number - positions.size()], cells);
+    if (number >= positions.size())
+      return read_lead_field(fields_[number - positions.size()], cells);
     const double least = signals_.electrode_radius * signals_.electrode_radius;
     Values field(cells.owned_count());
     cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {

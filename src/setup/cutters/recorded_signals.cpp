@@ -29,7 +29,8 @@ std::vector<int> SignalCutter::recorded_leads() const {
 
 model::Waves SignalCutter::fitted(double samples, double interval) const {
   const model::Term& term = beat_.signals.value();
-  const auto columns = static_cast<std::size_t>(std::min(samples, static_cast<double>(rows_.columns)));
+  const auto columns =
+      static_cast<std::size_t>(std::min(samples, static_cast<double>(rows_.columns)));
   model::Waves waves{.columns = columns, .interval = interval};
   const std::size_t leads = rows_.values.size() / std::max<std::size_t>(rows_.columns, 1);
   for (std::size_t lead = 0; lead < leads; ++lead) {

@@ -16,7 +16,8 @@ class SignalCutter {
   /// Those with any value. A cotangent has none.
   std::vector<int> recorded_leads() const;
 
-  /// Until they are laid on the samples: the first so many samples of a recording, with NaN in the leads that are held out.
+  /// Until they are laid on the samples: the first so many samples of a recording, with NaN in the
+  /// leads that are held out.
   model::Waves fitted(double samples, double interval) const;
 
   /// Gives each row a value for each sample, once those are known. A recording gets NaN after its

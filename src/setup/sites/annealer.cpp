@@ -17,13 +17,14 @@ constexpr int tries_of_the_clock = 2;
 /// The shares of a site's tries that put it anywhere, and that change only its start.
 constexpr double share_of_jumps = 0.3;
 constexpr double share_of_delays = 0.15;
-/// In ticks: the most by which a site jumps ahead of a front, its start changes, and the clock does.
+/// In ticks: the most by which a site jumps ahead of a front, its start changes, and the clock
+/// does.
 constexpr double longest_lead = 50;
 constexpr double longest_delay = 14;
 constexpr double longest_shift = 4;
 constexpr double most_stretch = 0.1;
 /// On the square of the speed's logarithm.
-const double price_of_speed = getenv("S_PS") ? atof(getenv("S_PS")) : 3;
+constexpr double price_of_speed = 3;
 /// The coarse heart can't tell lower misfits apart.
 constexpr double least_misfit = 0.005;
 
@@ -46,7 +47,8 @@ std::vector<LeadValues> weights_of(const SiteQuestion& question) {
   }
   std::vector<LeadValues> weights;
   for (const CoarseHeart::Node& node : question.heart.nodes)
-    weights.push_back(LeadValues::of([&](std::size_t lead) { return node.weights[lead] / largest; }));
+    weights.push_back(
+        LeadValues::of([&](std::size_t lead) { return node.weights[lead] / largest; }));
   weights.resize(question.travel.candidates.front().ticks.size());
   return weights;
 }
@@ -95,10 +97,12 @@ double Annealer::square_from(const Values& map) const {
 }
 
 Explanation Annealer::explanation() const {
-  Explanation found{.speed = question_->travel.tick / clock_.tick,
-                    .residual = std::sqrt(std::max(question_->signals.misfit(summed_, clock_), 0.0))};
+  Explanation found{
+      .speed = question_->travel.tick / clock_.tick,
+      .residual = std::sqrt(std::max(question_->signals.misfit(summed_, clock_), 0.0))};
   for (const Site& site : sites_)
-    found.sites.push_back({question_->heart.nodes[candidate(site.candidate).node].site, clock_.at(site.start)});
+    found.sites.push_back(
+        {question_->heart.nodes[candidate(site.candidate).node].site, clock_.at(site.start)});
   std::ranges::stable_sort(found.sites, {}, &TimedPoint::time);
   return found;
 }
@@ -142,7 +146,8 @@ void Annealer::add_site(const Site& site, const Ticks& rest, Excitation& excitat
     const auto [low, high] = std::bit_cast<std::array<std::uint64_t, 2>>(own < before);
     // Each node has a bit, those of the second half between those of the first.
     constexpr std::uint64_t lowest_bits = 0x0001000100010001;
-    for (std::uint64_t left = (low & lowest_bits) | (high & lowest_bits) << 8; left != 0; left &= left - 1) {
+    for (std::uint64_t left = (low & lowest_bits) | (high & lowest_bits) << 8; left != 0;
+         left &= left - 1) {
       const int bit = std::countr_zero(left);
       const std::size_t node = first + bit / 16 + bit % 16 / 2;
       const LeadValues weight = weights_[node];
@@ -163,7 +168,8 @@ double Annealer::square_from(const Values& map, const Ticks& ticks, const TickCl
   return square / mass;
 }
 
-double Annealer::cost_of(const Excitation& summed, const Ticks& ticks, const TickClock& clock) const {
+double Annealer::cost_of(const Excitation& summed, const Ticks& ticks,
+                         const TickClock& clock) const {
   const double slower = model::log(clock.tick / question_->travel.tick);
   return model::log(question_->signals.misfit(summed, clock) + least_misfit) +
          price_of_speed * slower * slower +

@@ -10,7 +10,7 @@ namespace {
 // The figures behind these are in journal/sites-from-an-ecg.md.
 
 /// The tissue would fill so many whole boxes. That makes them 3 mm wide in human ventricles.
-const double whole_boxes = getenv("S_BOXES") ? atof(getenv("S_BOXES")) : 2400;
+constexpr double whole_boxes = 5400;
 /// Of a box's side. A narrower Gaussian would feel the single points.
 constexpr double width_of_region = 0.7;
 

@@ -10,6 +10,15 @@ namespace {
 constexpr double columns_in_an_upstroke = 2.5;
 constexpr std::size_t most_columns = 384;
 constexpr double least_tap = 2e-3;
+/// The variance of the error before the beat, beside that of its highest part.
+constexpr double least_variance = 0.1;
+/// The share by which the misfit is raised, for about the square of that gain's logarithm.
+constexpr double price_of_chest_gain = 0.5;
+
+double total_of(const LeadValues& values) {
+  const auto list = values.list();
+  return std::accumulate(list.begin(), list.end(), 0.0);
+}
 
 double mean_of(std::span<const double> values) {
   return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
@@ -49,22 +58,24 @@ CoarseSignals::CoarseSignals(const model::Waves& recording, const model::Filter&
         {LeadValues::of([&](std::size_t lead) { return std::isnan(mean(lead)) ? 0 : mean(lead); }),
          LeadValues::of([&](std::size_t lead) { return !std::isnan(mean(lead)); })});
   }
-  const double early = getenv("S_EARLY") ? atof(getenv("S_EARLY")) : 1e6;
-  const double low = getenv("S_LOW") ? atof(getenv("S_LOW")) : 1e6;
-  Values envelope;
-  std::array<double, 12> of_lead{};
-  for (const Column& column : columns_) {
-    double square = 0;
-    for (int l = 0; const double value : column.recorded.list()) square += value * value, of_lead[l++] += value * value;
-    envelope.push_back(std::max(square, envelope.empty() ? 0 : envelope.back()));
-  }
-  for (std::size_t i = 0; i < columns_.size(); ++i) {
-    const double e = envelope[std::min(i + 2, envelope.size() - 1)] / envelope.back();
-    const LeadValues w = LeadValues::of([&](std::size_t l) { return (1 + early) / (e + early) * (1 + low) / (of_lead[l] / std::ranges::max(of_lead) + low); });
-    for (const double value : (columns_[i].recorded * columns_[i].recorded * w).list()) size_ += value;
-    columns_[i] = {columns_[i].recorded * w, columns_[i].counts * w};
-  }
+  weigh_columns();
   find_taps(filter, step, samples);
+}
+
+/// The coarse heart's error grows with the fronts, so a beat's first, low columns count for more.
+void CoarseSignals::weigh_columns() {
+  constexpr std::size_t ahead = 2;
+  Values highest;
+  for (const Column& column : columns_)
+    highest.push_back(std::max(total_of(column.weighted * column.weighted),
+                               highest.empty() ? 0 : highest.back()));
+  for (std::size_t i = 0; i < columns_.size() && highest.back() > 0; ++i) {
+    const double so_far = highest[std::min(i + ahead, highest.size() - 1)] / highest.back();
+    const auto weight = static_cast<float>(1 / (so_far + least_variance));
+    Column& column = columns_[i];
+    size_ += weight * total_of(column.weighted * column.weighted);
+    column = {column.weighted * weight, column.weights * weight};
+  }
 }
 
 /// Fourth powers of the slopes leave noise and T waves little say.
@@ -121,18 +132,17 @@ double CoarseSignals::misfit(const Excitation& summed, const TickClock& clock) c
     LeadValues value;
     for (const auto& [delay, factor] : taps_)
       value += simulated[std::clamp(column - delay, 0, count - 1)] * factor;
-    products += value * columns_[column].recorded;
-    squares += value * value * columns_[column].counts;
+    products += value * columns_[column].weighted;
+    squares += value * value * columns_[column].weights;
   }
   model::GroupSums sums;
   const auto product = products.list();
   const auto square = squares.list();
   for (std::size_t lead = 0; lead < product.size(); ++lead)
     sums.add(lead < is_chest_.size() && is_chest_[lead], product[lead], square[lead]);
-  static const double pg = getenv("S_PG") ? atof(getenv("S_PG")) : 0;
   const double gain = sums.best_chest_gain();
-  const double off = (gain - 1) * (gain - 1) / gain;
-  return std::min((1 - sums.explained(gain) / size_) * (1 + pg * off), 1 - sums.explained(1) / size_);
+  const double price = 1 + price_of_chest_gain * (gain - 1) * (gain - 1) / gain;
+  return std::min((1 - sums.explained(gain) / size_) * price, 1 - sums.explained(1) / size_);
 }
 
 }  // namespace adhex::setup

@@ -64,8 +64,8 @@ class CoarseSignals {
   /// Whether the recording changes at all.
   bool shows_anything() const { return std::isfinite(middle_) && size_ > 0; }
 
-  /// The share of the recording's sum of squares that the best positive gains leave. It is over 1
-  /// for signals that are upside down. `summed` is what sum_up() has made of an Excitation.
+  /// The share of the recording's weighted sum of squares that the best positive gains leave. It is
+  /// over 1 for signals that are upside down. `summed` is what sum_up() has made of an Excitation.
   double misfit(const Excitation& summed, const TickClock& clock) const;
   /// Sums it twice over the ticks. A lead's mean over a time is then a difference.
   static void sum_up(Excitation& excitation);
@@ -73,11 +73,12 @@ class CoarseSignals {
  private:
   /// The mean of a few of the recording's samples. Both are 0 where a lead has none.
   struct Column {
-    LeadValues recorded;
-    LeadValues counts;
+    LeadValues weighted;
+    LeadValues weights;
   };
 
   void find_middle(const model::Waves& recording, std::size_t lag);
+  void weigh_columns();
   void find_taps(const model::Filter& filter, double interval, std::size_t samples);
 
   std::vector<bool> is_chest_;

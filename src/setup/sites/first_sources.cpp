@@ -182,7 +182,8 @@ class Placer {
       if (numbers.size() > model::source_speed)  // It has left the grid.
         site = problem_.grid.position(nearest_cell(problem_.grid, site));
       if (earlier->entrance) site = earlier->entrance->site;
-      beat_.stimuli.push_back(found_source(file_, beat_, problem_.grid, {site, numbers[model::source_start]},
+      beat_.stimuli.push_back(found_source(file_, beat_, problem_.grid,
+                                           {site, numbers[model::source_start]},
                                            numbers[model::source_radius], earlier->amplitude));
     }
     if (!beat_.stimuli.empty() && !file_.fit.continued_sources.empty()) return;
@@ -353,7 +354,8 @@ class Placer {
     const double spread = diffusivity > 0 ? std::sqrt(diffusivity * time) : 0;
     const double radius = std::max(found_radius * spread, 2 * widest_spacing(problem_.grid));
     const double rest = equation_of(problem_).info().states.front().initial;
-    return found_source(file_, beat_, problem_.grid, {position, start}, radius, value("threshold") - rest);
+    return found_source(file_, beat_, problem_.grid, {position, start}, radius,
+                        value("threshold") - rest);
   }
 
   bool is_fitted(const std::string& name) const {
@@ -414,8 +416,8 @@ bool take_sites_found_earlier(JobFile& file, std::size_t beat, ArrayShelf& shelf
   const auto of_beat = [&](const auto& entry) { return entry.first.first == beat; };
   const auto first = std::ranges::find_if(continued, of_beat);
   const auto count = static_cast<std::size_t>(std::ranges::count_if(continued, of_beat));
-  if (file.purpose != Purpose::misfit &&
-      (count == 0 || !first->second.same_recording || file.beats[beat].sites.value_or(count) != count)) {
+  if (file.purpose != Purpose::misfit && (count == 0 || !first->second.same_recording ||
+                                          file.beats[beat].sites.value_or(count) != count)) {
     std::erase_if(continued, of_beat);
     return false;
   }

@@ -13,18 +13,17 @@
 namespace adhex::setup {
 namespace {
 
-double tuned(const char* name, double usual) { return getenv(name) ? atof(getenv(name)) : usual; }
 // The figures behind these are in journal/sites-from-an-ecg.md.
 
 /// These two are in feet: the length over which the voltage decays ahead of a front.
-const double feet_of_blur = tuned("S_BLUR", 2.1);
+constexpr double feet_of_blur = 2.1;
 constexpr double feet_of_a_site = 2.8;
 /// A front on the coarse heart's links is about right with this share of a plane front's speed.
-const double share_of_speed = tuned("S_SPEED", 0.92);
+constexpr double share_of_speed = 0.92;
 /// The factor by which that may be off.
 constexpr double error_of_speed = 1.08;
-/// An upstroke is spread over so many of its time constants, or of a box's crossings, or ticks.
-const double spread_of_upstroke = tuned("S_UP", 4);
+/// An upstroke is spread over so many of its time constants, or over so many ticks.
+constexpr double spread_of_upstroke = 4;
 constexpr double least_ticks_of_upstroke = 4;
 /// Of the charge that a site needs to fire and to make up for what drains from it.
 constexpr double safety_of_a_site = 3;
@@ -89,11 +88,13 @@ void SignalSites::place(std::size_t number, BeatCutter& cutter, const ForEachBlo
     const CoarseHeart heart = coarsen_heart(job_.problem, parameters, leads_,
                                             searches ? leads : std::vector<int>(), region, blocks);
     if ((regions_[number] = heart.site_region()).points.empty())
-      bad_input("{} is set at no simulated cell, so no site could lie in it", region.value().name());
+      bad_input("{} is set at no simulated cell, so no site could lie in it",
+                region.value().name());
     if (searches) find(number, heart, recording, notes);
   }
   if (!finds) return;
-  // The starts are free, and the speed will have no trust. So no other search would decide anything.
+  // The starts are free, and the speed will have no trust. So no other search would decide
+  // anything.
   beat.signal_offset_given = beat.signal_filter_given = true;
   cutter.take_stimuli(shelf_, grid);
 }
@@ -113,11 +114,10 @@ void SignalSites::find(std::size_t number, const CoarseHeart& heart, const model
   if (!(travel.tick > 0)) bad_input("{}: the tissue is too small to find sites in", beat.key);
   const double longest = TravelTimes::longest * travel.tick;
   const auto [slowest, quickest] = tissue.leeway();
-  const CoarseSignals signals(
-      recording, term.filter,
-      std::max({spread_of_upstroke * tissue.upstroke(), least_ticks_of_upstroke * travel.tick,
-                recording.interval}),
-      longest / slowest);
+  const CoarseSignals signals(recording, term.filter,
+                              std::max({spread_of_upstroke * tissue.upstroke(),
+                                        least_ticks_of_upstroke * travel.tick, recording.interval}),
+                              longest / slowest);
   if (!signals.shows_anything()) {
     bad_input("{} shows no beat within the run, so no site can be found. Check time.duration",
               describe(beat.signals.value()));
@@ -131,15 +131,19 @@ void SignalSites::find(std::size_t number, const CoarseHeart& heart, const model
   // A site's front begins at its rim, once it has fired.
   const double head_start = radius / travel.speed - found_duration / 2;
   const bool has_clock = beat.signal_offset_given && term.offset_rule == model::Term::Offset::given;
-  std::vector<Explanation> found = explain_signals(
-      {heart, travel, signals, beat.sites, {slowest / error_of_speed, quickest * error_of_speed},
-       has_clock ? term.offset - head_start : -INFINITY},
-      threads_);
+  std::vector<Explanation> found =
+      explain_signals({heart,
+                       travel,
+                       signals,
+                       beat.sites,
+                       {slowest / error_of_speed, quickest * error_of_speed},
+                       has_clock ? term.offset - head_start : -INFINITY},
+                      threads_);
 
   const Explanation& taken = found.front();
-  const double zero = has_clock ? term.offset
-                                : std::floor(taken.sites.front().time + head_start -
-                                             room_before_sites * longest);
+  const double zero =
+      has_clock ? term.offset
+                : std::floor(taken.sites.front().time + head_start - room_before_sites * longest);
   if (term.offset_rule == model::Term::Offset::given) term.offset = zero;
   for (Explanation& each : found) {
     for (TimedPoint& site : each.sites) site.time = std::max(site.time + head_start - zero, 0.0);
@@ -151,12 +155,13 @@ void SignalSites::find(std::size_t number, const CoarseHeart& heart, const model
   file_.fit.is_near_signals = file_.fit.is_near_signals || file_.beats.size() == 1;
 
   std::string note = fmt::format(
-      "{}: on travel times, {} site{} and {:.2f} times the given speed leave {:.0f}% of the signals",
+      "{}: on travel times, {} site{} at {:.2f} times the given speed left about {:.0f}% of the "
+      "signals",
       beat.key, taken.sites.size(), taken.sites.size() == 1 ? "" : "s", taken.speed,
       100 * taken.residual);
   if (found.size() > 1) {
-    note += fmt::format(". {} other searches did about as well, with maps up to {:.1f} ms RMS away",
-                        found.size() - 1, std::ranges::max(values_of(found, &Explanation::apart)));
+    note += fmt::format(". Other sites did about as well, with maps up to {:.1f} ms RMS away",
+                        std::ranges::max(values_of(found, &Explanation::apart)));
   }
   notes.push_back(std::move(note));
 }

@@ -10,19 +10,19 @@
 namespace adhex::setup {
 namespace {
 
-double tune(const char* name, double usual) { return getenv(name) ? atof(getenv(name)) : usual; }
 // The figures behind these are in journal/sites-from-an-ecg.md.
 
-const std::size_t searches = tune("S_CHAINS", 48);
-const std::size_t most_sites = tune("S_MOST", 12);
+constexpr std::size_t searches = 48;
+constexpr std::size_t most_sites = 12;
 /// Sites are free at first, since a search with few melts away from the recording.
-const Schedule exploring{int(tune("S_ROUNDS", 2500)), {0.03, 0.015}, {0, tune("S_PRICE", 0.06)}};
+constexpr Schedule exploring{2500, {0.03, 0.015}, {0, 0.06}};
 /// A search is then drawn to the mean map, or has fewer sites.
-const Schedule settling{1000, {0.02, 0.003}, {0.01, tune("S_PRICE2", 0.02)}};
-const double pull_of_the_mean = tune("S_PULL", 1);
+constexpr Schedule settling{1000, {0.02, 0.003}, {0.01, 0.01}};
+/// The cost of lying as far from the mean map as the searches do.
+constexpr double pull_of_the_mean = 4;
 
 /// A search that ends this much higher counts for 1/e in the mean map.
-const double telling_cost = tune("S_TAU", 0.12);
+constexpr double telling_cost = 0.12;
 /// The coarse heart's own error is so large that one that ends this much higher may be the truth.
 constexpr double as_good = 0.5;
 constexpr std::size_t most_rivals = 8;
@@ -39,6 +39,7 @@ MeanMap mean_of(const SiteQuestion& question, const std::vector<Annealer>& all) 
     for (std::size_t node = 0; node < map.size(); ++node)
       mean.times[node] += weights[i] / total * map[node];
   }
+  // Even searches that agree are a few ticks from the truth.
   double variance = 4 * question.travel.tick * question.travel.tick;
   for (std::size_t i = 0; i < all.size(); ++i)
     variance += weights[i] / total * all[i].square_from(mean.times);
@@ -70,15 +71,6 @@ std::vector<Explanation> explain_signals(const SiteQuestion& question, int threa
   std::vector<Annealer> drawn = all;
   anneal_each(drawn, [&](Annealer& one) { one.anneal(settling, most, &mean); });
   const Annealer& taken = *std::ranges::min_element(drawn, {}, &Annealer::cost);
-  if (const char* dump = getenv("S_DUMP")) {
-    FILE* file = fopen(dump, "w");
-    for (auto& n : question.heart.nodes) fmt::print(file, "{} {} {} {} ", n.place[0], n.place[1], n.place[2], n.mass);
-    for (const Values& map : {taken.map(), mean.times, all.front().map()}) {
-      fmt::print(file, "\n");
-      for (double t : map) fmt::print(file, "{:.2f} ", t);
-    }
-    fclose(file);
-  }
   anneal_each(all, [&](Annealer& one) {
     if (one.count() > taken.count()) one.anneal(settling, taken.count());
   });

@@ -92,7 +92,8 @@ class Paths {
 /// Each is the farthest from all before it, so any first few cover the region.
 std::vector<int> spread_candidates(const CoarseHeart& heart) {
   Values gaps;
-  for (const CoarseHeart::Node& node : heart.nodes) gaps.push_back(node.site_cells > 0 ? INFINITY : 0);
+  for (const CoarseHeart::Node& node : heart.nodes)
+    gaps.push_back(node.site_cells > 0 ? INFINITY : 0);
   std::vector<int> chosen;
   while (chosen.size() < most_candidates) {
     const auto farthest = std::ranges::max_element(gaps);
@@ -133,10 +134,11 @@ TravelTimes travel_times(const CoarseHeart& heart, double speed, double blur, in
     TravelTimes::Candidate& candidate = travel.candidates[number];
     const std::vector<float> times = paths.from(candidate.node = nodes[number]);
     for (const double time : times) {
-      candidate.ticks.push_back(
-          static_cast<std::int16_t>(std::min<double>(time / travel.tick + 0.5, TravelTimes::longest)));
+      candidate.ticks.push_back(static_cast<std::int16_t>(
+          std::min<double>(time / travel.tick + 0.5, TravelTimes::longest)));
     }
-    while (candidate.ticks.size() % TravelTimes::padding != 0) candidate.ticks.push_back(TravelTimes::longest);
+    while (candidate.ticks.size() % TravelTimes::padding != 0)
+      candidate.ticks.push_back(TravelTimes::longest);
     std::vector<int> others(nodes.size());
     std::iota(others.begin(), others.end(), 0);
     const auto end = others.begin() + std::min(near_candidates, std::ssize(others));
