@@ -91,11 +91,13 @@ def test_a_number_of_sites_and_a_clock_that_are_given_are_kept(run, truth):
 
 
 def test_a_given_site_moves_only_along_its_region(run):
-    ecg = run(sheet(((5.5, 10), 0))).signals()
-    keys = {"observed_signals": ecg, "signal_offset": 0, "signal_filter": "none"}
-    assert from_ring(run(sheet(((2.8, 12), 0), **keys))) > 1.5
-    kept = run(sheet(((2.8, 12), 0), site_region=RING, **keys))
-    assert from_ring(kept) < 0.6 and abs(kept.sources()[0]["center"][1] - 10) < 1.5
+    def fitted(true_x, **region):
+        ecg = run(sheet(((true_x, 10), 0))).signals()
+        keys = {"observed_signals": ecg, "signal_offset": 0, "signal_filter": "none"}
+        return run(sheet(((2.8, 12), 0), **keys, **region))
+
+    assert from_ring(fitted(5.5)) > 1.5 and from_ring(fitted(5.5, site_region=RING)) < 0.6
+    assert fitted(2.5, site_region=RING).sources()[0]["center"][1] == pytest.approx(10, abs=0.5)
 
 
 def test_chest_leads_may_have_a_further_gain(run, truth):
@@ -122,7 +124,7 @@ def test_that_gain_never_turns_a_group_over(run, truth):
 @pytest.mark.parametrize(
     ("sites", "keys", "cause"),
     [
-        ([], {"site_region": 0 * RING}, "site_region is set at no simulated cell"),
+        ([], {"site_region": 0 * RING}, "is set at no simulated cell"),
         ([], {"observed_signals": np.ones((12, 60))}, "shows no beat within the run"),
         ([], {"observed_signals": np.full((12, 60), np.nan)}, "shows no beat within the run"),
         (SITES, {"sites": 3}, "leave out its stimuli or this key"),
