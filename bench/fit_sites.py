@@ -23,7 +23,7 @@ def trial(seed: int, options: argparse.Namespace, cluster: adhex.Cluster) -> str
 
     dice = np.random.default_rng(seed)
     lining = image("endocardium")
-    places = nibabel.affines.apply_affine(lining.affine, np.argwhere(lining.get_fdata()))
+    places = np.argwhere(lining.get_fdata()) @ lining.affine[:3, :3].T + lining.affine[:3, 3]
     starts, speed = dice.uniform(0, 25, dice.integers(3, 8)), dice.uniform(0.9, 1.1)
     job = adhex.Job.load(options.case / "job.toml").replace(time={"duration": options.duration})
     pulse = job.keys["beat"][0]["stimulus"][0]

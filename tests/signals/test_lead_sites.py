@@ -1,4 +1,4 @@
-"""A fit finds its sites in signals, keeps them in a region, and gives each group of leads a gain."""
+"""A fit finds sites in signals, keeps them in a region, and gives each group of leads a gain."""
 
 import adhex
 import numpy as np

@@ -28,7 +28,7 @@ constexpr double as_good = 0.5;
 constexpr std::size_t most_rivals = 8;
 
 /// `all` are in the order of their costs.
-MeanMap mean_of(const SiteQuestion& question, const std::vector<Annealer>& all) {
+MeanMap mean_map(const SiteQuestion& question, const std::vector<Annealer>& all) {
   Values weights;
   for (const Annealer& one : all)
     weights.push_back(model::exp((all.front().cost() - one.cost()) / telling_cost));
@@ -62,7 +62,7 @@ std::vector<Explanation> explain_signals(const SiteQuestion& question, int threa
   const std::size_t most = question.count.value_or(most_sites);
   anneal_each(all, [&](Annealer& one) { one.anneal(exploring, most); });
   std::ranges::stable_sort(all, {}, &Annealer::cost);
-  const MeanMap mean = mean_of(question, all);
+  const MeanMap mean = mean_map(question, all);
   std::erase_if(all, [highest = all.front().cost() + as_good](const Annealer& one) {
     return one.cost() > highest;
   });
