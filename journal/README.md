@@ -168,6 +168,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The clock and the sign of recorded signals](signal-offset.md)
 - [Rival explanations: fits that were wrong and yet trusted](rival-explanations.md)
 - [The simulation passes through the recorder's filter](recorders-filter.md)
+- [Sites from an ECG: many searches on travel times, and their mean](sites-from-an-ecg.md)
 - [A window is fitted, where few points lie at the edge](window-trial.md)
 - [One beat can't rule an anisotropy out](anisotropy-standing.md)
 

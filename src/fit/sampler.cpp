@@ -70,8 +70,12 @@ void settle_member(int member, std::span<const Iteration> of_fit, Settings& sett
   settings.iterations =
       std::clamp(settings.iterations / 4, std::min(settings.iterations, enough_iterations),
                  settings.iterations);
+  const std::vector<Values>& rivals = settings.rival_sources;
   for (std::size_t i = 0; i < settings.sources.size(); ++i) {
     SourceRange& range = settings.sources[i];
+    // Sites that were found in signals may lie far elsewhere. One that never starts is put at
+    // the run's end by its bounds.
+    if (!rivals.empty()) range.first = rivals[member % rivals.size()][i];
     const std::size_t which = i % model::source_numbers;
     const double radius = settings.sources[i - which + model::source_radius].first;
     const double most = which < model::source_start    ? jitter_of_place * radius

@@ -131,15 +131,34 @@ double loss_of(const saves::Ending& search) {
   return search.loss.value_or(search.history.back().loss);
 }
 
-/// Whether the search that has just ended beats the best one.
-bool is_better(const model::Problem& problem, const saves::Ending& last,
-               const saves::Ending& best) {
+/// By how many variances the recordings prefer the `last` search, and how many would decide.
+std::pair<double, double> preference_and_margin(const model::Problem& problem,
+                                                const saves::Ending& last,
+                                                const saves::Ending& best) {
   double preference = 0;
   double margin = 0;
   for (std::size_t beat = 0; beat < best.beats.size(); ++beat) {
     preference += preference_for(last.beats[beat].outcome, best.beats[beat].outcome);
     if (problem.beats[beat].has_recorded_signals()) margin += telling_variances;
   }
+  return {preference, margin};
+}
+
+/// Whether two searches that have both found a filter may each be the truth. One that needed
+/// another clock, and is still clearly worse, is not.
+bool are_undecided(const model::Problem& problem, const saves::Ending& winner,
+                   const saves::Ending& loser) {
+  const auto [preference, margin] = preference_and_margin(problem, loser, winner);
+  const bool frees_more = loser.reading.frees_offsets && !winner.reading.frees_offsets;
+  return has_found_filter(problem, winner) && has_found_filter(problem, loser) &&
+         loser.reading.mirrored == winner.reading.mirrored &&
+         loss_of(loser) < undecided_loss * loss_of(winner) && !(frees_more && preference < -margin);
+}
+
+/// Whether the search that has just ended beats the best one.
+bool is_better(const model::Problem& problem, const saves::Ending& last,
+               const saves::Ending& best) {
+  auto [preference, margin] = preference_and_margin(problem, last, best);
   const bool is_more_upright =
       beats_upside_down(problem, last).size() < beats_upside_down(problem, best).size();
   if (is_more_upright) return preference > -margin;
@@ -290,9 +309,7 @@ class TryingSignals : public FitPhase {
     const saves::Ending& last = fit_.saved.ending.value();
     const saves::Ending& best = trial.best;
     const bool is_undecided =
-        has_found_filter(fit_.problem, last) && has_found_filter(fit_.problem, best) &&
-        last.reading.mirrored == best.reading.mirrored &&
-        loss_of(has_won ? best : last) < undecided_loss * loss_of(has_won ? last : best);
+        are_undecided(fit_.problem, has_won ? last : best, has_won ? best : last);
     if (!is_undecided && !has_won) return best.disputed;
     std::optional<std::string> marks;
     if (is_undecided) {
