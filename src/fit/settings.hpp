@@ -123,8 +123,8 @@ struct Settings {
   std::vector<Values> rival_sources;
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
                timed_beats, blur, noise, coarse, planted, sources, members, grain, inside,
-               weighs_traces, smoothings, tolerance, fields_first, recovery, sampling,
-               site_regions, rival_sources)
+               weighs_traces, smoothings, tolerance, fields_first, recovery, sampling, site_regions,
+               rival_sources)
   /// Whether the recordings are dense enough to show more than the coarse grid holds.
   bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
   /// Nothing if the trial steps have the job's own.
