@@ -6,6 +6,7 @@ belongs to the left ventricle. The sites follow Durrer et al. (1970).
 
 import math
 from argparse import Namespace
+from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import product
 
@@ -74,6 +75,10 @@ _SITES = [
     Site("left posterior wall", Side.LV, True, 0.7, -70, 0),
     Site("right septum", Side.RV, True, 0.7, 0, 5),
     Site("right free wall", Side.RV, False, 0.75, 30, 5),
+]
+PACING_SITES = [
+    Site("right apex", Side.RV, True, 0.25, 0, 0),
+    Site("left apex", Side.LV, True, 0.1, 0, 0),
 ]
 
 
@@ -224,9 +229,10 @@ class Anatomy:
         """It stands for the Purkinje network."""
         return np.asarray(np.minimum(*self.distances.values()) < thickness)
 
-    def sites(self) -> dict[Site, Array]:
+    def sites(self, wanted: Sequence[Site] = _SITES) -> dict[Site, Array]:
+        """Those of them that the heart has."""
         found = {}
-        for site in _SITES:
+        for site in wanted:
             lining = self.distances[site.side] < self._spacing
             lining &= self.is_of_lv == site.is_of_lv_wall
             turn = np.angle(np.exp(1j * (self._turns - np.radians(site.degrees))))

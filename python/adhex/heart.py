@@ -17,7 +17,7 @@ from scipy import ndimage
 
 from ._errors import BadInputError
 from ._heart_files import read_segmentation
-from ._heart_rules import Anatomy
+from ._heart_rules import PACING_SITES, Anatomy
 from ._heart_shape import Ventricles
 from ._job import Job
 from ._mesh_files import MM_PER_UNIT
@@ -44,7 +44,7 @@ _FIT = {
             "site_region": "endocardium.nii.gz",
         }
     ],
-    "fit": {"parameters": ["scale"], "bounds": {"scale": [0.4, 1.6]}, "iterations": 30},
+    "fit": {"parameters": ["scale"], "bounds": {"scale": [0.4, 1.6]}, "iterations": 30, "samples": 16},
 }
 
 
@@ -94,7 +94,7 @@ def _make_case(options: argparse.Namespace) -> None:
         rows = [f"{name},{x:.2f},{y:.2f},{z:.2f}\n" for name, (x, y, z) in electrodes.items()]
         (folder / "electrodes.csv").write_text("name,x,y,z\n" + "".join(rows), encoding="utf-8")
         job = _job(anatomy, size)
-        for name, keys in {"job": job, "fit": job | _FIT}.items():
+        for name, keys in {"job": job, "fit": job | _FIT, "paced": _paced(anatomy, job)}.items():
             (folder / f"{name}.toml").write_text(as_toml(keys), encoding="utf-8")
         Job.load(folder / "job.toml").check()
 
@@ -157,6 +157,17 @@ def _job(anatomy: Anatomy, size: float) -> dict[str, Any]:
         | {"fibres": "fibres.nii.gz:axes=RAS"},
         "signals": {"positions": "electrodes.csv", "leads": "12-lead"},
         "beat": [{"stimulus": sites}],
+    }
+
+
+def _paced(anatomy: Anatomy, job: dict[str, Any]) -> dict[str, Any]:
+    """It continues the fit. One site takes longer than the sinus beat's five."""
+    place = next(iter(anatomy.sites(PACING_SITES).values()))
+    # It must keep the fit's grid, however slow that found the tissue.
+    return {"accept": ["coarse-grid"]} | job | {
+        "time": job["time"] | {"duration": 1.5 * job["time"]["duration"]},
+        "beat": [{"stimulus": [{"center": place.round(3).tolist()} | _STIMULUS]}],
+        "fit": {"continue_from": "fit"},
     }
 
 

@@ -29,20 +29,36 @@ def typed(page: str) -> str:
     return "".join(shell)
 
 
-@pytest.mark.usefixtures("doubting")
-def test_the_tutorials_in_order_in_one_shell(tmp_path: Path) -> None:
+def follow(pages: list[str], folder: Path) -> str:
+    """Types them into one shell, and returns what that prints."""
     environment = os.environ | {
         "PATH": f"{PROGRAM.parent}:{Path(sys.executable).parent}:{os.environ['PATH']}",
         "PYTHONPATH": str(Path(adhex.__file__).parents[1]),
     }
-    command = ["bash", "-euc", "".join(map(typed, TUTORIALS))]
+    command = ["bash", "-euc", "".join(map(typed, pages))]
     try:
-        printed = subprocess.check_output(
-            command, cwd=tmp_path, env=environment, text=True, timeout=PATIENCE * len(TUTORIALS)
+        return subprocess.check_output(
+            command, cwd=folder, env=environment, text=True, timeout=PATIENCE * len(TUTORIALS)
         )
     finally:
-        for file in tmp_path.rglob("cluster.toml"):
+        for file in folder.rglob("cluster.toml"):
             subprocess.run([PROGRAM, "cluster", "down", "--dir", file.parent], check=False)
+
+
+@pytest.mark.usefixtures("doubting")
+def test_a_segmentation_and_an_ecg_give_a_prediction_with_intervals(tmp_path: Path) -> None:
+    printed = follow(["ecg-to-prediction.md"], tmp_path)
+    found = re.search(r"off by (\S+) ms; intervals of (\S+) ms hold (\d+)%", printed)
+    assert found
+    assert float(found[1]) < 4
+    assert float(found[2]) < 15
+    assert int(found[3]) >= 80
+    assert "with a 90% band" in (tmp_path / "patient/paced/report.html").read_text()
+
+
+@pytest.mark.usefixtures("doubting")
+def test_the_tutorials_in_order_in_one_shell(tmp_path: Path) -> None:
+    printed = follow(TUTORIALS, tmp_path)
 
     found = re.search(r"in the scar (\S+) S/m, elsewhere (\S+)", printed)
     assert found

@@ -50,7 +50,7 @@ struct Paper {
         }
       }
     }
-    const double step = high > low ? round_step(high - low, 5) : 1;
+    const double step = high > low ? round_step(high - low, 8) : 1;
     low = step * std::floor(low / step);
     high = std::max(step * std::ceil(high / step), low + step);
     levels = multiples(step, low, high);

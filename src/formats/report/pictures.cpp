@@ -109,8 +109,9 @@ class Painter {
     const auto known = std::ranges::count_if(values, [](double v) { return std::isfinite(v); });
     if (known == 0) {
       findings_.push_back({prefix + map.caption(), "", "", "", "0%"});
-      if (!trust.empty())
-        summarise({map.title + ", though not trusted", map.unit, map.values}, prefix);
+      if (trust.empty()) return;
+      summarise({map.title + ", though not trusted", map.unit, map.values}, prefix);
+      findings_.back().back() = "all, as a guide only";
       return;
     }
     findings_.push_back(
