@@ -44,7 +44,12 @@ _FIT = {
             "site_region": "endocardium.nii.gz",
         }
     ],
-    "fit": {"parameters": ["scale"], "bounds": {"scale": [0.4, 1.6]}, "iterations": 30, "samples": 16},
+    "fit": {
+        "parameters": ["scale"],
+        "bounds": {"scale": [0.4, 1.6]},
+        "iterations": 30,
+        "samples": 16,
+    },
 }
 
 
@@ -164,11 +169,15 @@ def _paced(anatomy: Anatomy, job: dict[str, Any]) -> dict[str, Any]:
     """It continues the fit. One site takes longer than the sinus beat's five."""
     place = next(iter(anatomy.sites(PACING_SITES).values()))
     # It must keep the fit's grid, however slow that found the tissue.
-    return {"accept": ["coarse-grid"]} | job | {
-        "time": job["time"] | {"duration": 1.5 * job["time"]["duration"]},
-        "beat": [{"stimulus": [{"center": place.round(3).tolist()} | _STIMULUS]}],
-        "fit": {"continue_from": "fit"},
-    }
+    return (
+        {"accept": ["coarse-grid"]}
+        | job
+        | {
+            "time": job["time"] | {"duration": 1.5 * job["time"]["duration"]},
+            "beat": [{"stimulus": [{"center": place.round(3).tolist()} | _STIMULUS]}],
+            "fit": {"continue_from": "fit"},
+        }
+    )
 
 
 def main(arguments: Sequence[str] | None = None) -> int:
