@@ -31,13 +31,14 @@ All of it was on seeds 0 to 19 of `bench/fit_intervals.py times`, and on 0 to 11
 | the fit's own noise in the members' weight | nothing measurable. It stays, since a member would otherwise be smoother than the fit for no cause |
 | detail 4.5 times the fitted field's, and a doubt of 0.1 for given fibres | 0.95 held, but known fibres had 7 times the error. 3.5 and 0.07 gave 0.93 and 5.1 |
 | at most 40 iterations for a member | An ECG's sheet took about 70 s, and had not ended in 150 s with 200 |
-| half of the samples back towards the guess, where little is explained | `lost-ecg`, seeds 1 and 2: from 0.02 and 0.87 to 0.07 and 0.96. The limit for an unexplained ECG then went from 30% to 15% |
+| half of the samples back towards the guess, where little is explained | `lost-ecg`, seeds 1 and 2: from 0.02 and 0.87 to 0.07 and 0.96. |
+| an ECG counts as unexplained at 15%, and not 30% | seed 1 of those: from 0.07 to 0.99 |
 
 [The manual](../docs/performance.md#intervals) has the figures on fresh seeds.
 
 ## What failed, and what is left
 - A resumed fit with a coarse grid drew other samples. The coarse blocks of the trust's probes outlived their phase, and had the job's own fibres. `phases_test.cpp` found it.
-- An ECG whose site is pinned 6 mm off is explained by a badly distorted field, and so it is in every member. Its intervals can miss nearly all. Members would have to free the site.
+- An ECG whose site is pinned 6 mm off gets a badly distorted field, and so does every member. Only the pattern in its residuals saves the intervals. A wrong site that the field explained fully would not be covered.
 - Wrongly given fibres held 0.77 on four tuning sheets, and 0.40 on one with 50 points that said "Converged". Crossing beats held 0.94 on six.
 - Fits of both conductivities and the fibres held 0.98 on four tuning sheets, at 8 times the error, since their trust is low everywhere. Their twist was then cut by a third, and not measured again.
 - Given fibres vary only by one uniform tensor. A rule's fibres are wrong locally too.

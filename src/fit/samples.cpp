@@ -66,7 +66,7 @@ class Fibres {
 /// Where each conductivity is fitted by itself, its own change has all of its size.
 void add_skew(const Factors& skew, bool sets_ratio, const Grid& grid, Fields& fields) {
   const int axes = long_axes(grid);
-  if (skew == Factors() || axes < 2) return;
+  if (std::ranges::count(skew, 0.0) == bearing_terms || axes < 2) return;
   Values& along = fields.at("sigma_l");
   Values& across = fields.at("sigma_t");
   Fibres fibres(fields);
