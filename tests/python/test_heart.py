@@ -10,7 +10,6 @@ import pandas as pd
 import pytest
 from adhex._mesh_files import add_arrays, output_of
 from adhex.heart import main
-from harness import ROOT
 from scipy.spatial.transform import Rotation
 from vtkmodules.util.numpy_support import numpy_to_vtk, vtk_to_numpy
 from vtkmodules.vtkCommonDataModel import vtkImageData
@@ -260,12 +259,12 @@ def test_thick_slices_without_a_right_wall_give_a_job_that_runs(local, capsys):
     areas = result.signals().sum(axis=1)
     assert areas[6] < 0 < areas[11]  # V1 and V6.
 
-    # The manual's lines make it a fit.
+    # The case has a fit to such a beat, and a paced beat from the right ventricle's apex.
     np.savetxt("case/beat.csv", result.signals().T, delimiter=",")
-    lines = (ROOT / "docs/patients.md").read_text().partition("    observed_signals")[1:]
-    fit = Path("case/job.toml").read_text().replace("forward", "fit")
-    Path("case/job.toml").write_text(fit + "".join(lines).partition("The fit")[0])
-    assert adhex.Job.load("case/job.toml").check()["kind"] == "fit"
+    assert adhex.Job.load("case/fit.toml").check()["kind"] == "fit"
+    (site,) = adhex.Job.load("case/paced.toml").keys["beat"][0]["stimulus"]
+    towards_right, _, towards_base = (site["center"] - SHIFT) @ turn
+    assert towards_right > 10 and towards_base < -20
 
 
 def test_bad_input_names_its_cause_and_writes_nothing(capsys):
