@@ -368,8 +368,9 @@ bool Scheduler::admit_large(LiveJob& live, Want wanted, Pass& pass) {
   const bool gets_more = gets_turns || (due > 0 && !pass.allotment.surpluses(occupancy).empty());
   const double room =
       due > 0 ? occupancy.free_threads() : pass.allotment.unclaimed(live, occupancy);
-  const double enough = !gets_more ? 0 : gets_turns ? due : placement::enough_of_due * due;
-  const double needed = due > 0 ? enough : least / (least <= unit.machine.threads ? 2 : 1);
+  double needed = least / (least <= unit.machine.threads ? 2 : 1);
+  if (due > 0)
+    needed = gets_more ? std::max(least, gets_turns ? due : placement::enough_of_due * due) : 0;
   // A job that passes the first in line must be able to make way for it.
   const bool may_pass = pass.first_large == 0 || live.job.resources.save_every != 0;
   std::optional<Plan> plan;

@@ -202,8 +202,8 @@ double Allotment::lacking(const Occupancy& occupancy) const {
   double threads = -occupancy.free_threads();
   for (const auto& [id, due] : dues_) {
     if (!occupancy.jobs().contains(id)) {
-      const double machine = unit_of(*due.live, occupancy).machine.threads;
-      threads += std::min(std::ceil(enough_of_due * due.threads / machine) * machine, due.threads);
+      const double least = std::min(unit_of(*due.live, occupancy).least, due.threads);
+      threads += std::max(enough_of_due * due.threads, least);
     } else if (2 * occupancy.held_by(*due.live) <= due.threads) {
       threads += shortfall(*due.live, occupancy);
     }

@@ -60,8 +60,7 @@ class Allotment {
   double beyond_units_ = 0;
 };
 
-/// A job with this part of its due starts, and keeps no machines free for more. A machine
-/// more or less changes little in what they all get done, while each restart costs seconds.
+/// A job with this part of its due starts, and keeps no machines free for more.
 inline constexpr double enough_of_due = 0.8;
 
 }  // namespace adhex::placement

@@ -153,23 +153,6 @@ TEST_F(Units, EachBeatOfALoneJobGetsOne) {
   EXPECT_GE(placement.nodes.size(), 15U);
 }
 
-/// Three units of five leave two machines over, so the jobs have six, six and five.
-TEST_F(Units, OfSixStartOnFiveMachinesRatherThanStopAnotherJob) {
-  Job larger = large_job();
-  const Share machine{memory_for_five(larger), 1ULL << 40, 4};
-  while (placement::demand_of(larger).planner().fewest_machines(machine, 1) == 5U)
-    larger.problem.steps += larger.problem.steps / 20;
-  for (int user = 0; user < 3; ++user) submit({std::to_string(user)}, as_fit(large_job(), 3));
-  world.run_for(5s);
-  const JobId id = submit(bob, larger);
-  const std::size_t before = restarts();
-  for (JobId other = 1; other <= 3; ++other) {
-    if (status(other).nodes.size() == 5) ask(admin, jobs::ChangeJob{other});
-  }
-  EXPECT_EQ(start_of(id, 1, 5s).assignment.shares.size(), 5U);
-  EXPECT_EQ(restarts(), before);
-}
-
 TEST(NineMachines, RunTwoJobsWhoseUnitIsJustOverHalfOfThem) {
   FakeCluster cluster({.nodes = 9, .threads = 4, .memory = memory_for_five(large_job())});
   const std::array ids{cluster.submit(alice, large_job()), cluster.submit(bob, large_job())};
