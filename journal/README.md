@@ -128,6 +128,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [A user below their share starts at once, on shared nodes](sharing.md)
 - [Large jobs run in pairs](jobs-in-pairs.md)
 - [A large job gets few machines of its own, and gives them up at a save](units.md)
+- [What a unit's machines wait for](between-nodes.md)
 - [One TLS connection for each pair, with fragments that take turns](transport.md)
 - [Nodes issue their own certificates](credentials.md)
 - [Where a piece's copies go](store-placement.md)
