@@ -77,6 +77,10 @@ The two tie, so the search still mixes them. The result took 4 to 8 s to write i
 On the later cluster, with the maps written early and that day's other changes to the kernel and its threads, **four beats took 92.8 and 80.6 s on 61 and 64 machines.** One beat on 17 took 77.1, 72.5 and 77.9 s as a first job, and 65.3 and 74.4 as a later one.
 That is 1.20 times by the first jobs' median, and at worst 1.28. The later job took 1.08 to 1.23 times as long. Four beats ran once as each.
 
+## Half of the full run on 65
+It ran once with each build: **129.8 s, for 113.3 with 0.5.0,** where the target is 1.6 times as fast. The forward pass was quicker, 43 s for 48. In reverse the job left a machine at 52% of its speed.
+Then, 1.4 s into the new epoch, two other machines were taken not to reach each other, though no fault had been made. The job gave up one of them, and so went back to the slow one, which set the pace for 31 s in all. We did not find out whether that link was really down.
+
 ## From Python
 `bench/users_clock.py` took 101 and 105 s on the machines on which the command took 97 and 86, with another tissue. The client spent 17 to 24 processor seconds on each.
 In a profile of half that grid, checking and cutting the six fields took 3.7 s and fetching 0.9, and no function had over a sixth. Nothing was changed there.
