@@ -75,7 +75,7 @@ The target was 1.3. We had guessed that mixed teams would all wait for every slo
 The two tie, so the search still mixes them. The result took 4 to 8 s to write in both, for 1.2 s with one beat.
 
 On the later cluster, with the maps written early and that day's other changes to the kernel and its threads, **four beats took 92.8 and 80.6 s on 61 and 64 machines.** One beat on 17 took 77.1, 72.5 and 77.9 s as a first job, and 65.3 and 74.4 as a later one.
-That is 1.20 times by the first jobs' median, and at worst 1.28. The later job took 1.08 to 1.23 times as long. Four beats ran once as each.
+That is 1.20 times by the first jobs' median, and at worst 1.28. The later job took 1.08 to 1.23 times as long. Four beats ran once as each. With a node killed half way back they took 105.1 s, were back at their step after 10.6, and had the same digest.
 
 ## Half of the full run on 65
 It ran once with each build: **129.8 s, for 113.3 with 0.5.0,** where the target is 1.6 times as fast. The forward pass was quicker, 43 s for 48. In reverse the job left a machine at 52% of its speed.
