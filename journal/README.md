@@ -38,6 +38,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The width of the band](band-width.md)
 - [A fit computes only what it needs](tolerance.md)
 - [Where a fit's time and memory go](fit-profile.md)
+- [Where a large fit's time goes, and what was won](fit-speed.md)
 - [Nodal quadrature: more accuracy from a cell](quadrature.md)
 - [The step of a job that gives only a duration](default-step.md)
 - [Steps, sources and gains for stencil models](stencil-accuracy.md)

@@ -24,7 +24,9 @@ Blurring::Blurring(const Blur& op, const Cells& cells, const Values& owned) : ce
   const Grid& grid = cells.grid();
   const double area = op.width * op.width / (2 * implicit_steps);
   for (int axis = 0; axis < 3; ++axis) {
-    if (!grid.thin(axis)) coupling_[axis] = area / (grid.spacing[axis] * grid.spacing[axis]);
+    // In single precision, as the objective of a stored fit has it.
+    const double h = grid.spacing[axis];
+    if (!grid.thin(axis)) coupling_[axis] = static_cast<float>(area / (h * h));
   }
   pivot_ = 1 + area * neighbourhood(grid);
   sweeps_ = chebyshev_sweeps(1 / pivot_, accuracy);
@@ -91,7 +93,8 @@ void Blurring::sweep() {
 void Blurring::sweep_plane(const Sweep& by, std::size_t plane, const Values& now,
                            Values& before) const {
   const double gain = by.gain / pivot_;
-  const double of_own = 1 + by.momentum - by.gain;
+  const double diagonal = 1 + 2 * (coupling_[0] + coupling_[1] + coupling_[2]);
+  const double of_own = 1 + by.momentum - gain * diagonal;
   const double of_earlier = -by.momentum;
   const Point of_neighbours{gain * coupling_[0], gain * coupling_[1], gain * coupling_[2]};
   // A flipped bit in the tables is found only after they have been used.

@@ -121,7 +121,11 @@ TEST(RegisterFlips, AreCaughtInAFitsFieldsAndHistory) {
 
 // The smoother's matrix is written once, and then rests through a long run of brief ops.
 TEST(RegisterFlips, AreCaughtInTheSmoothersMatrixBetweenItsSweeps) {
-  const CutJob job = two_beats(JobKind::fit);
+  CutJob job = two_beats(JobKind::fit);
+  fit::Settings& settings = job.job.fit;  // Only a preconditioned search has such a matrix.
+  settings.staged = settings.automatic = true;
+  settings.timed_beats = 2;
+  settings.iterations = 16;
   Rig calm(job, 3);
   calm.run();
 
