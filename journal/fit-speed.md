@@ -23,6 +23,8 @@ One of the slab's runs makes its recording. In all three jobs, one run only asks
 | **A halved stimulus runs only until most cells around it are decided,** if that is within a third of the beat | about 4 s | 0.9 s |
 | **The coarse tape may take half of a node's budget,** and not half of the fine tape, so nothing is recomputed. A coarse gradient of the ventricles at 0.25 mm | 2.39 s | 2.08 s |
 | the same of the slab, with 16 coarse blocks and no saves of coarse steps | 0.255 s | 0.234 s |
+| **A thread polls for 1 ms after a task,** on a node of 8 threads or more. It had polled only after sharing a block, so each round of a small block began with a wake-up. A coarse gradient of the slab, on a trial build of the pool | 0.272 s | 0.178 s |
+| the same of the ventricles at 0.5 mm, whose passes took 0.47 s either way | 0.485 s | 0.556 s |
 
 The blur moved about 100 bytes a cell in each sweep, and now moves about 8, for a quarter more cells. Its 444 sweeps of the slab are about 0.3 s of arithmetic, and the rest is parities, copies and tables. Its weights stay in single precision: in double, the loss of a stored fit moved by over 1e-9.
 The longer tape costs memory that the job was given and had left idle. That was not measured.
@@ -44,6 +46,7 @@ These are seconds for a coarse gradient, with the optimiser's step.
 
 ## What is left
 - The slab's five remaining runs take 24 s, of the 27 that the aim allows. They are the kernel's own pace.
+- With that polling, 16 coarse blocks with rounds of 4 steps took the slab's coarse gradient on to 0.135 s, and as many blocks as the job has took the ventricles' at 0.5 mm to 0.459. They have up to twice the ghosts, and were not timed on few threads or on a cluster, so the rule stays.
 - A coarse run goes on after the last recorded time, which is a third of the ventricles' steps, and those are the busiest.
 - The probes of the trust share one forward run, and each repeats it.
 - Fits to signals and durations were not timed.

@@ -23,6 +23,11 @@ constexpr std::chrono::milliseconds half_life(500);
 /// A thread runs one group's short tasks for this long before it chooses a group again.
 constexpr std::chrono::milliseconds turn(2);
 
+/// With so many threads, a few small blocks each have one to themselves, and waking it for each
+/// round would take as long as the round. See journal/fit-speed.md.
+constexpr int many_threads = 8;
+constexpr std::chrono::milliseconds polling_after_task(1);
+
 /// Of the task that this thread runs, and of the pool when it chose that task's group.
 thread_local double share_of_own_task = 0;
 thread_local int busy_jobs = 1;
@@ -201,6 +206,8 @@ void ComputePool::work(Thread& self) {
     --idle_;
     if (stopping_) return;
     group != nullptr ? serve(self, *group, lock) : help(self, lock);
+    if (group != nullptr && size_ >= many_threads)
+      polls_until = std::max(polls_until, Clock::now() + polling_after_task);
   }
 }
 
