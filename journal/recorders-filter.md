@@ -40,3 +40,10 @@ Later seeds were worse: 4 of 22 uniform sheets from seed 3000, and 1 of 9 from s
 **Tried, and undone** (the commit "End a search for another clock once it has come to the first one's"). Ending that search after eight unsmoothed iterations on the first one's clock kept the bits of ten sound fits, but saved only 3% of their work. Most of it lies in the smoothed stages.
 
 **Left.** A high-pass is never looked for. A filter that the recorder ran at a higher rate, before it thinned the samples, is matched only roughly, since the simulation is sampled first. The cutoff has no error bar, and the trust takes it as fitted.
+
+## The forms apart
+A descent keeps the form that it first took. So zero-phase and causal filters now have a search each, and another on a free clock. That made two of those five sheets right. In two more, the best search and one on another clock ended within 6% in loss, with fields 18 and 42% apart. A rival within 15% now takes the trust of the cells that it disputes. A filtered fit takes about 1.7 times the cell-steps.
+
+**Wrong guess: that would be all.** The fifth sheet stayed wrong, and so did 2 of 15 new ones from seed 5000. All three had passed `filtfilt` of order 3 or 4 at 25 Hz, and the wrong field has the lowest loss that any search found. Such a filter rings from before the run. So a found zero-phase filter under 10 Hz for each order leaves the speed no trust. That limit was set on these three, and no later seed has tested it.
+
+**A stated cutoff has the same fault.** With only `low_pass = 40` given, 2 of 15 strips took the wrong form, and were 7 ms off. They now get the same searches, and both are right.

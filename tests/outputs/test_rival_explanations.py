@@ -139,9 +139,10 @@ def test_an_unfiltered_ecg_has_the_fit_that_is_told_so(local, smoothing):
     assert tried.info["effort"]["cell_steps"] == told.info["effort"]["cell_steps"]
 
 
-@pytest.mark.parametrize(("seed", "has_trust"), [(3024, True), (3058, False)])
+@pytest.mark.parametrize(("seed", "has_trust"), [(3024, True), (3058, False), (5022, False)])
 def test_the_wrong_form_of_filter_or_clock_has_no_trust(local, monkeypatch, seed, has_trust):
-    """The first sheet needs a search for each form. The second fits two clocks about as well."""
+    """The first sheet needs a search for each form. The second fits two clocks about as well.
+    The third has a filter that rings."""
     monkeypatch.syspath_prepend(ROOT / "bench")
     trial = importlib.import_module("fit_rivals").ecg(np.random.default_rng(seed), True, local)
     trust = trial.result["trust"][..., 0]

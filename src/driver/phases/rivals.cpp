@@ -132,7 +132,7 @@ Routine try_rivals(const Fitted& fitted) {
   std::vector<fit::Unknown> unknowns = fitted.trust().unknowns_of(fit::Phase::front);
   std::erase_if(unknowns, std::not_fn(sets_speed));
   if (!fitted.is_heart() || unknowns.empty() || fitted.ending.has_weak_site) co_return;
-  if (const std::string fault = doubt_of_filter(fitted.ending); !fault.empty()) {
+  if (const std::string fault = doubt_of_filter(fitted.problem, fitted.ending); !fault.empty()) {
     co_await fitted.fit.settle(fitted.distrusting(unknowns));
     co_return fitted.ending.verdict.fail(Concern::rival, fault);
   }

@@ -44,6 +44,9 @@ constexpr double least_filter_saving = 0.25;
 /// The forms match a recorder's filter only roughly, so a loss within this factor decides nothing.
 constexpr double undecided_loss = 1.15;
 
+/// A zero-phase filter with a lower cutoff rings for as long as a beat lasts, and from before it.
+constexpr double ringing_hertz_per_order = 10;
+
 /// ms. Two fits whose stimuli all start this close together have found the same clock.
 constexpr double same_time = 0.25;
 
@@ -55,10 +58,11 @@ bool has_filter_in_doubt(const model::Beat& beat) {
   return beat.signals && beat.signals->open_filter.in_doubt;
 }
 
-/// Whether the job has asked for the best filter of any form.
+/// Whether the job has a filter, and leaves its form open. Beside sites that were found in the
+/// signals nothing has any trust, so the form is not worth a search.
 bool asks_for_filter(const model::Beat& beat) {
   const model::OpenFilter open = beat.signals ? beat.signals->open_filter : model::OpenFilter();
-  return open.low_pass && open.causality && !open.in_doubt;
+  return open.causality && !open.in_doubt && !beat.has_sites_from_signals();
 }
 
 bool has_found_filter(const model::Problem& problem, const saves::Ending& search) {
@@ -361,7 +365,15 @@ std::string doubt_of_direction(const model::Problem& problem, const saves::Endin
       *beats.begin());
 }
 
-std::string doubt_of_filter(const saves::Ending& search) {
+std::string doubt_of_filter(const model::Problem& problem, const saves::Ending& search) {
+  for (std::size_t beat = 0; beat < search.beats.size(); ++beat) {
+    const model::Filter& found = search.beats[beat].outcome.signal_filter;
+    if (has_filter_in_doubt(problem.beats[beat]) && !found.is_causal && found.low_pass > 0 &&
+        found.low_pass < ringing_hertz_per_order * found.order) {
+      return "That filter is so low and steep that a late start in faster tissue looks the same, "
+             "so the speed has no trust. Give signal_filter.";
+    }
+  }
   if (search.filter_saving <= telling_variances) return {};
   return "The signals seem to be filtered, but no fit with a filter was found that is better. The "
          "fields make up for it with false tissue, so the speed has no trust. Give signal_filter.";
