@@ -51,7 +51,7 @@ The optimiser has only boxes for bounds. A projection would need an active set o
 ## The outcome
 The true model then does what the coarse one can't: on fresh hearts, ten iterations end at 0.7 to 8.3 ms. [Performance](../docs/performance.md#sites-from-an-ecg) has those figures, and the public ECG's.
 
-The public ECG's good searches had maps up to 16 ms apart. The probes take sites as settled, so such a fit has no trust at all, and its samples begin from the other searches' sites.
+With earlier settings, the public ECG's good searches had maps up to 16 ms apart. With the last ones, those within the margin lie within 2.6 ms, so the note understates the doubt where the model is wrong. The probes take sites as settled, so such a fit has no trust at all, and its samples begin from the other searches' sites.
 
 **Left.** The true model tells wrong answers apart far better: one ended at 22% where right ones reach 3 to 6%. A forward run of each rival, or a correction of the coarse signals by one, should cure the remaining misses. The probes for the trust still run, and take a tenth of such a fit.
 
