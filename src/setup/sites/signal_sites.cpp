@@ -87,7 +87,8 @@ void SignalSites::place(std::size_t number, BeatCutter& cutter, const ForEachBlo
     ParameterCutter parameters(file_, shelf_, aside);
     const CoarseHeart heart = coarsen_heart(job_.problem, parameters, leads_,
                                             searches ? leads : std::vector<int>(), region, blocks);
-    if ((regions_[number] = heart.site_region()).points.empty())
+    regions_[number] = heart.site_region();
+    if (regions_[number].points.empty())
       bad_input("{} is set at no simulated cell, so no site could lie in it",
                 region.value().name());
     if (searches) find(number, heart, recording, notes);
