@@ -43,6 +43,14 @@ def test_tissue_that_no_front_has_neared_is_left_out(tmp_path):
     command("verify", tmp_path, job)
 
 
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_cotangent_of_either_sign_runs_once(sign, tmp_path):
+    np.save(tmp_path / "cotangent.npy", np.full((1, 10), sign))
+    job = strip(time={"dt": 0.025, "trace_interval": 2.5}, signals={"positions": [[10, 20, 5]]})
+    job["beat"] = [{"stimulus": job["beat"][0]["stimulus"], "signal_cotangent": "cotangent.npy"}]
+    assert Run(tmp_path, job).info["reruns"] == 0
+
+
 def test_all_is_computed_beyond_a_scar_that_lets_nothing_through(tmp_path):
     """The voltage rests there, but its slope by the scar's conductivity does not."""
     sigma = np.full((320, 16, 1), 0.2)

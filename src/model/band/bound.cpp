@@ -354,9 +354,12 @@ void GradientSize::add(double entry, double parameter) {
 }
 
 double dense_bound(const Problem& problem, double loss) {
-  if (std::ranges::count(problem.beats, Observation::cotangent, &Beat::observation) > 0) {
-    return problem.tolerance;
-  }
+  // Such a loss has no residual, and may be negative.
+  const auto has_cotangent = [](const Beat& beat) {
+    return beat.observation == Observation::cotangent ||
+           (beat.signals && beat.signals->observation == Observation::cotangent);
+  };
+  if (std::ranges::any_of(problem.beats, has_cotangent)) return problem.tolerance;
   const double residual = std::sqrt(2 * loss / static_cast<double>(problem.beats.size()));
   return std::clamp(problem.tolerance * least_residual / residual, problem.tolerance, 1.0);
 }
