@@ -53,6 +53,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Gradients that ran twice for no reason](needless-reruns.md)
 - [The band keeps the dense run's bits](equal-bits.md)
 - [Fewer cells for hearts far from a fit, and for signals](fewer-cells.md)
+- [The core of the band, for the reverse pass](band-core.md)
 
 ## Ghosts, checkpoints and saves
 

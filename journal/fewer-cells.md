@@ -38,9 +38,10 @@ Two kinds of job wake every tile. Beyond a scar of 1e-20 the voltage rests, thou
 **A third kind was found by a tester, and gave wrong answers.** A given lead field can be flat wherever the front goes, so that its signal is only the front's far tail, which the rounding cuts off.
 With a bell of 0.8 mm some way ahead of the front, the gradient was 1e-3 from its dense run's and 2% from finite differences. With a signal of 1e-13 mV it was 500 times the unrounded run's.
 Such signals are tiny, but a fitted gain scales them up. An electrode at a point sees the front from anywhere, and had no such error.
-So a job with given lead fields neither sleeps nor rounds, as in 0.5.0. That costs a torso's lead fields the gain above, though they have a slope everywhere.
-To win it back, the set-up must see that each lead's field has a slope at each beat's stimuli, but it chooses the tiles before it reads the fields.
+So a job with given lead fields at first neither slept nor rounded. Now the set-up compares each field's slope in one element of each tile with its largest. Only if one is about 1,000 times flatter are all tiles awake and nothing rounded.
+
+**A cotangent of signals ran twice whenever its loss was negative.** The bound took the root of that loss for a residual. We found it by chance, in the test of the lead fields.
 
 ## What lost on paper
-A reverse pass in a narrower band than the forward pass would save about a fifth near a fit. It needs two layouts of the tape and of the exchange, and its gradient would not be the exact one of what was run.
+A reverse pass in a narrower band than the forward pass seemed to need two layouts of the tape and of the exchange. [It was built later](band-core.md).
 A wide forward pass for the times, followed by a whole gradient in the far band, computes no fewer cells than one wide gradient.
