@@ -46,7 +46,18 @@ These are the seconds of `bench/versus_build.py` on 32 threads of an EPYC guest,
 | that slab | 12.7, 12.1, 15.5 | 16.0, 12.4, 11.9 | 1.01: within the spread |
 
 ## Seeds
-SEEDS
+The generators of `tests/band` make hard jobs. Each ran with the core, without it and densely.
+
+| edges and margins | new seeds | with a core | worst result, of its bound | largest error of the core over its estimate | ran again for the leak alone |
+|---|---|---|---|---|---|
+| the first | 194 | 132 | 0.9 | 5.6 | 16 |
+| a leak of 1.2e-14, and margins of 10 and 3 | 492 | 341 | 0.12 | 0.49 | 24 |
+| 8 times more room near a fit, and more for each beat | 100 | 61 | 0.07 | **4.7** | 1 |
+
+Many of those 24 had residuals or beats that cancel, as an optimiser leaves them. So the core is wider until a beat is found to be far from a fit.
+The 4.7 is a front that nearly fails at a strand's end, and is still on time. Its estimate was 100 times the bound, so it ran again, but a milder one might have passed. With a mask, the largest term behind now counts 15 times more. That constant has had no new seeds.
+
+**The same seed passed the check of equal bits, and had other bits.** No crossing was late. Its result was at 0.04 of its bound. It was the only one of 557 that passed, and it is not mended.
 
 ## A front that turns is no stall
 An ordinary slab with curved fibres failed [the check of equal bits](equal-bits.md#the-check), with a risk of 0.016. Some 30,000 of its crossings were late by up to 1.6 ms, and each counted the seven e-folds of a stall.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/band/bound.hpp"
 #include "model/band/share_tiles.hpp"
 #include "model/kernel/rates.hpp"
 #include "model/tissue.hpp"
@@ -17,6 +18,10 @@ constexpr int periods_of_a_stimulus = 4;
 /// The adjoint behind the core is only turned back, and not dropped. So far less of it is lost in
 /// the sum than where a cell's own slopes are missing.
 constexpr double turned_back = 1.0 / 6;
+
+/// A front may stall where a strand ends, and still be on time. The edge behind it then loses as
+/// much for longer, and the gradient peaks at that very place.
+constexpr double at_a_gap = 15;
 
 /// The voltage falls steeply from one face of an octant, so about that many cells count.
 double cells_of_a_face(const Grid& grid) {
@@ -65,9 +70,10 @@ Leak leak_of(Index tile, int period, std::span<const double> adjoint, const Prob
   const double behind = life.freezes == period + 1 ? core.weight_behind : 0;
   // The slopes of a time by the conductivities' logarithms add up to half that time.
   const double time = period * band::period_steps * problem.dt;
+  const double stall = tissue_cells(problem) < problem.grid.box().size() ? at_a_gap : 1;
   return {
       .sum = (ahead * cells_of_a_face(problem.grid) * most + turned_back * behind * sum) * time / 2,
-      .peak = (ahead + behind) * most * core.upstroke};
+      .peak = (ahead + stall * behind) * most * core.upstroke};
 }
 
 }  // namespace adhex::model
