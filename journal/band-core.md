@@ -54,7 +54,7 @@ The generators of `tests/band` make hard jobs. Each ran with the core, without i
 | a leak of 1.2e-14, and margins of 10 and 3 | 492 | 341 | 0.12 | 0.49 | 24 |
 | 8 times more room near a fit, and more for each beat | 100 | 61 | 0.07 | **4.7** | 1 |
 
-Many of those 24 had residuals or beats that cancel, as an optimiser leaves them. So the core is wider until a beat is found to be far from a fit.
+One more ratio of the last row was 8, but that error was 3e-14, in a gradient whose terms cancel, and probably rounding. Many of those 24 had residuals or beats that cancel, as an optimiser leaves them. So the core is wider until a beat is found to be far from a fit.
 The 4.7 is a front that nearly fails at a strand's end, and is still on time. Its estimate was 100 times the bound, so it ran again, but a milder one might have passed. With a mask, the largest term behind now counts 15 times more. That constant has had no new seeds.
 
 **The same seed passed the check of equal bits, and had other bits.** No crossing was late. Its result was at 0.04 of its bound. It was the only one of 557 that passed, and it is not mended.
