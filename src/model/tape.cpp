@@ -4,8 +4,8 @@
 #include <bit>
 #include <utility>
 
-#include "base/crew.hpp"
 #include "base/error.hpp"
+#include "base/pipeline.hpp"
 
 namespace adhex::model {
 namespace {
@@ -14,9 +14,9 @@ namespace {
 void touch_on_all_threads(std::span<double> values) {
   constexpr std::size_t page = 4096 / sizeof(double);
   constexpr std::size_t part = 1 << 19;
-  if (Crew::runners() == 1) return;
+  if (Pipeline::runners() == 1) return;
   const auto parts = static_cast<int>((values.size() + part - 1) / part);
-  share_parts(parts, [&](int number) {
+  Pipeline::run(parts, [&](Pipeline& /*all*/, int number) {
     const std::size_t end = std::min((number + 1) * part, values.size());
     for (std::size_t i = number * part; i < end; i += page) values[i] = 0;
   });

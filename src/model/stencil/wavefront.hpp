@@ -19,8 +19,7 @@ struct Visit {
   int stage;
   std::ptrdiff_t tile;
   std::ptrdiff_t plane;
-  Interval line;           ///< It may reach beyond the plane.
-  double* room = nullptr;  ///< The tile's own, from its first visit to its last.
+  Interval line;  ///< It may reach beyond the plane.
 };
 
 class Wavefront {
@@ -34,12 +33,11 @@ class Wavefront {
   std::ptrdiff_t tiles() const { return tiles_; }
   std::ptrdiff_t tile_length() const { return tile_length_; }
 
-  /// `visit` may be called on several threads at once, but for a tile on only one. Each tile has
-  /// `room` for so many values.
-  void sweep(const std::function<void(const Visit&)>& visit, std::size_t room = 0) const;
+  /// `visit` may be called on several threads at once, but for a tile on only one.
+  void sweep(const std::function<void(const Visit&)>& visit) const;
 
  private:
-  Visit visit_of(std::ptrdiff_t tile, std::ptrdiff_t number) const;
+  void cross(std::ptrdiff_t tile, const auto& visit) const;
 
   const Layout& layout_;
   int stages_;

@@ -1,5 +1,7 @@
 #include "model/stencil/windows.hpp"
 
+#include "model/scratch.hpp"
+
 namespace adhex::model::stencil {
 
 Windows::Windows(const Layout& layout, const Wavefront& wavefront, std::span<const Tap> taps,
@@ -33,7 +35,8 @@ std::uint64_t Windows::bytes(const Layout& layout, int stages) {
 }
 
 double* Windows::at(const Visit& visit) const {
-  return visit.room + (visit.stage * ring_ + visit.plane % ring_) * pitch_ + seam_;
+  double* rings = scratch(Scratch::windows, 2 * to_errors());
+  return rings + (visit.stage * ring_ + visit.plane % ring_) * pitch_ + seam_;
 }
 
 double* Windows::seam(const Visit& visit) const {
