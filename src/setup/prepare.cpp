@@ -115,7 +115,8 @@ class Preparation {
 
   Index own_blocks() const {
     const int radius = equation_of(job_.problem).info().radius;
-    return file_.grid.blocks.value_or(default_blocks(job_.problem.grid.shape, radius));
+    const Filling filling = file_.grid.mask ? Filling::masked : Filling::solid;
+    return file_.grid.blocks.value_or(default_blocks(job_.problem.grid.shape, radius, filling));
   }
 
   bool needs_all_cells() const {
@@ -341,6 +342,13 @@ class Preparation {
     if (tuning_) std::ranges::copy(tuning_->notes, std::back_inserter(notes));
     std::ranges::copy(parameters_->notes(), std::back_inserter(notes));
     std::ranges::copy(site_notes_, std::back_inserter(notes));
+    if (const int asked = file_.time.round_steps.value_or(problem.round_steps);
+        asked != problem.round_steps) {
+      notes.push_back(fmt::format(
+          "time.round_steps is lowered from {} to {}, since tiles wake and sleep every {} steps, "
+          "and a round must divide that",
+          asked, problem.round_steps, band::period_steps));
+    }
     cut_traces(notes);
     for (const BeatCutter& beat : beats_) {
       problem.beats.push_back(beat.finish(problem, notes));
