@@ -20,6 +20,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Derivatives of a cell model: duals whose type lists their inputs](cell-model-derivatives.md)
 - [Several threads on one block](shared-blocks.md)
 - [Slabs: threads that share a block without following each other](slabs.md)
+- [Stages that any thread takes, and more blocks under a mask](stages-as-tasks.md)
 - [A race that changed the gradient, and why no test saw it](fold-race.md)
 - [Three times Devito on one machine: not reached](single-machine-speed.md)
 - [Four gaps against dd6227b that stayed open](cardiac-gaps.md)
