@@ -49,6 +49,16 @@ The switch's gain is within the noise, and the carries were not timed alone. All
 
 That is 1.04 to 1.22 times the speed. The old build ran again half a minute later, and took 72.1, 67.9, 61.6 and 86.0, 67.8, 72.6. So once the host alone gave as much.
 
+## Against Devito
+`bench/versus_devito.py` ran whole dense gradients on the Zen 3, in turns, before (2eb4fb54) and after (72a45e17). Figures are ns of one thread for a cell-step, and the gradients agree to 4e-14.
+
+| | Devito | before | after | times Devito | the aim |
+|---|---|---|---|---|---|
+| one thread, 128 x 128 x 64, its stencil form | 46.8, 46.2, 47.0 | 25.0, 25.2, 27.5 | 24.5, 25.4, 27.1 | 1.8 | 2.5 |
+| 32 threads, 256 x 256 x 128, its element form | 154.4, 139.5, 138.9 | 100.6, 73.4, 75.0 | 66.9, 68.2, 67.0 | 2.1 | 3 |
+
+So one thread gained nothing, and a full machine 1.12 by the medians, or 1.08 in the worst pair. The ventricles were not timed after the change.
+
 ## What an instruction costs
 We added 48 idle instructions to the forward step's 340 for a line, on three cores of the Zen 4.
 
