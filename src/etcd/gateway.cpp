@@ -1,6 +1,6 @@
 #include "etcd/gateway.hpp"
 
-#include <openssl/evp.h>
+#include <boost/endian/conversion.hpp>
 
 #include "os/curl.hpp"
 
@@ -8,11 +8,25 @@ namespace adhex::etcd {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+constexpr std::string_view grpc_type = "application/grpc";
+/// A message follows a byte that says whether it is compressed, and its length in four.
+constexpr std::size_t frame_bytes = 5;
+
+std::string frame_of(std::size_t length) {
+  std::string frame(frame_bytes, '\0');
+  boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&frame[1]), length);
+  return frame;
+}
+
+}  // namespace
+
 /// Keeps its socket open between calls.
 class Gateway::Connection {
  public:
   explicit Connection(Tls& tls) {
-    curl_.set_headers({"Expect:"});  // Saves a round trip on large bodies.
+    curl_.set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_2TLS});
     curl_.set(CURLOPT_PROXY, "");
     curl_.set(CURLOPT_CAPATH, nullptr);
     set_text(CURLOPT_CAINFO_BLOB, tls.authority);
@@ -20,14 +34,18 @@ class Gateway::Connection {
     set_text(CURLOPT_SSLKEY_BLOB, tls.own.key);
   }
 
-  std::string post(const std::string& url, const std::string& body, Duration timeout,
-                   const std::function<bool()>& is_pointless) {
+  std::string post(const std::string& url, std::string_view type, const std::string& body,
+                   Duration timeout, const std::function<bool()>& is_pointless) {
+    curl_.set_headers({fmt::format("Content-Type: {}", type), "TE: trailers"});
     curl_.set(CURLOPT_URL, url.c_str());
-    curl_.set(CURLOPT_POSTFIELDS, body.c_str());
+    curl_.set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
+    curl_.set(CURLOPT_POSTFIELDS, body.data());
     curl_.set(CURLOPT_TIMEOUT_MS, std::max(1L, timeout / 1ms));
     os::Curl::Response response = curl_.perform(is_pointless);
     if (response.code != CURLE_OK) fail("{}: {}", url, curl_easy_strerror(response.code));
     if (response.status != 200) fail("{}: {}", url, response.body);
+    if (type == grpc_type && response.headers["grpc-status"] != "0")
+      fail("{}: {}", url, response.headers["grpc-message"]);
     return std::move(response.body);
   }
 
@@ -50,32 +68,50 @@ os::Address client_address(const os::Address& address) {
 }
 
 Gateway::Gateway(const os::Address& address, Tls tls)
-    : url_(fmt::format("https://{}/v3/", client_address(address).text())), tls_(std::move(tls)) {}
+    : url_(fmt::format("https://{}/", client_address(address).text())), tls_(std::move(tls)) {}
 
 Gateway::~Gateway() = default;
 
 Json Gateway::call(std::string_view method, const Json& request, Duration timeout) {
-  return post(method, request, timeout, [this] { return closed_.load(); });
-}
-
-Json Gateway::call_in_term(std::string_view method, const Json& request, Duration timeout) {
-  return post(method, request, timeout, [this, term = term_.load()] {
-    return closed_ || (has_leader(*this) && term_ != term);
-  });
-}
-
-Json Gateway::post(std::string_view method, const Json& request, Duration timeout,
-                   const std::function<bool()>& is_pointless) {
-  if (closed_) fail("the node is stopping");
-  std::unique_ptr<Connection> connection = take_connection();
-  Json reply = Json::parse(
-      connection->post(url_ + std::string(method), request.dump(), timeout, is_pointless), nullptr,
-      /*allow_exceptions=*/false);
+  const std::string body = post(fmt::format("v3/{}", method), "application/json", request.dump(),
+                                timeout, Until::timeout);
+  Json reply = Json::parse(body, nullptr, /*allow_exceptions=*/false);
   if (!reply.is_object()) fail("etcd's answer to {} is garbled", method);
   if (reply.contains("header")) term_ = number_at(reply["header"], "raft_term");
+  return reply;
+}
+
+template <class Reply>
+Reply Gateway::call_by_grpc(const char* method, const std::string& request, Duration timeout,
+                            Until until) {
+  const std::string body = post(fmt::format("etcdserverpb.KV/{}", method), grpc_type,
+                                frame_of(request.size()) + request, timeout, until);
+  if (!body.starts_with(frame_of(body.size() - frame_bytes)))
+    fail("etcd's answer to {} is garbled", method);
+  Reply reply = Reply::decode(std::string_view(body).substr(frame_bytes));
+  term_ = reply.header.term;
+  return reply;
+}
+
+Page Gateway::call(const RangeRequest& request, Duration timeout, Until until) {
+  return call_by_grpc<Page>("Range", request.encode(), timeout, until);
+}
+
+Txn::Reply Gateway::call(const Txn& txn, Duration timeout, Until until) {
+  return call_by_grpc<Txn::Reply>("Txn", txn.encode(), timeout, until);
+}
+
+std::string Gateway::post(const std::string& path, std::string_view type, const std::string& body,
+                          Duration timeout, Until until) {
+  if (closed_) fail("the node is stopping");
+  const auto is_pointless = [this, until, term = term_.load()] {
+    return closed_ || (until == Until::end_of_term && has_leader(*this) && term_ != term);
+  };
+  std::unique_ptr<Connection> connection = take_connection();
+  std::string answer = connection->post(url_ + path, type, body, timeout, is_pointless);
   const std::lock_guard lock(mutex_);
   spare_.push_back(std::move(connection));
-  return reply;
+  return answer;
 }
 
 std::unique_ptr<Gateway::Connection> Gateway::take_connection() {
@@ -109,26 +145,6 @@ bool has_leader(Gateway& gateway) {
 std::int64_t revision_learnt(Gateway& gateway) {
   const Json status = gateway.call("maintenance/status", Json::object(), 1s);
   return status.value("isLearner", false) ? number_at(status.at("header"), "revision") : 0;
-}
-
-std::string to_base64(std::string_view bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                  reinterpret_cast<const unsigned char*>(bytes.data()),
-                  static_cast<int>(bytes.size()));
-  return text;
-}
-
-std::string bytes_at(const Json& object, const char* field) {
-  const std::string text = object.value(field, "");
-  std::string bytes(text.size() / 4 * 3, '\0');
-  if (EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
-                      reinterpret_cast<const unsigned char*>(text.data()),
-                      static_cast<int>(text.size())) < 0) {
-    fail("etcd's {} is not base 64", field);
-  }
-  bytes.resize(bytes.size() - (text.ends_with("==") ? 2 : text.ends_with('=') ? 1 : 0));
-  return bytes;
 }
 
 std::int64_t number_at(const Json& object, const char* field) {

@@ -1,4 +1,5 @@
-// Blocking calls to the v3 API of this machine's etcd member, through its JSON gateway.
+// Blocking calls to the v3 API of this machine's etcd member. Records travel by gRPC, and the rare
+// calls that tend the member go through its JSON gateway, which takes three times as long.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -10,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "etcd/kv.hpp"
 #include "os/address.hpp"
 #include "os/credentials.hpp"
 #include "protocol/host.hpp"
@@ -39,19 +41,25 @@ class Gateway {
   Gateway(const os::Address& address, Tls tls);
   ~Gateway();
 
-  /// `method` is a path such as "kv/range". Throws a Failure unless etcd answers with success.
+  /// All throw a Failure unless etcd answers with success. `method` is a path such as
+  /// "maintenance/status".
   Json call(std::string_view method, const Json& request, Duration timeout);
-  /// Also fails as soon as there is a new raft leader, since etcd says nothing of a request that
-  /// it has passed on to a dead one.
-  Json call_in_term(std::string_view method, const Json& request, Duration timeout);
+  /// etcd says nothing of a request that it has passed on to a dead raft leader. So a call may be
+  /// made to fail as soon as there is a new one.
+  enum class Until : std::uint8_t { timeout, end_of_term };
+  Page call(const RangeRequest& request, Duration timeout, Until until = Until::timeout);
+  Txn::Reply call(const Txn& txn, Duration timeout, Until until = Until::timeout);
   /// Fails the calls under way, and all later ones.
   void close() { closed_ = true; }
 
  private:
   class Connection;
   std::unique_ptr<Connection> take_connection();
-  Json post(std::string_view method, const Json& request, Duration timeout,
-            const std::function<bool()>& is_pointless);
+  /// Returns the answer's body. `type` is that of both bodies.
+  std::string post(const std::string& path, std::string_view type, const std::string& body,
+                   Duration timeout, Until until);
+  template <class Reply>
+  Reply call_by_grpc(const char* method, const std::string& request, Duration timeout, Until until);
 
   std::string url_;
   Tls tls_;
@@ -69,9 +77,7 @@ bool has_leader(Gateway& gateway);
 /// The member's revision if it is a learner, and else 0.
 std::int64_t revision_learnt(Gateway& gateway);
 
-/// The gateway writes bytes in base 64 and 64-bit numbers as text, and omits fields that are zero.
-std::string to_base64(std::string_view bytes);
-std::string bytes_at(const Json& object, const char* field);
+/// The gateway writes 64-bit numbers as text, and omits fields that are zero.
 std::int64_t number_at(const Json& object, const char* field);
 
 }  // namespace adhex::etcd

@@ -36,32 +36,24 @@ std::uint64_t seal_of(std::string_view key, std::string_view value) {
   return checksum(key).low ^ mix(checksum(value).low);
 }
 
-void add_put(Json& operations, const std::string& key, std::string_view value) {
+void add_put(Txn& txn, const std::string& key, std::string_view value) {
   const std::string sealed = seal(key, value).append(value);
   for (std::size_t part = 0; part * part_bytes < sealed.size(); ++part) {
-    const std::string_view bytes = std::string_view(sealed).substr(part * part_bytes, part_bytes);
-    const Json pair = {{"key", to_base64(key_of_part(key, part))}, {"value", to_base64(bytes)}};
-    operations.push_back({{"request_put", pair}});
+    txn.put(key_of_part(key, part), std::string_view(sealed).substr(part * part_bytes, part_bytes));
   }
 }
 
-void add_erase(Json& operations, const std::string& key) {
-  const Json range = {{"key", to_base64(key)}, {"range_end", to_base64(end_of(key + '\0'))}};
-  operations.push_back({{"request_delete_range", range}});
-}
+void add_erase(Txn& txn, const std::string& key) { txn.erase(key, end_of(key + '\0')); }
 
 /// A part of another revision than its record's is left over from an earlier, longer value.
-std::size_t Joiner::add(const Json& pair) {
-  std::string key = bytes_at(pair, "key");
-  const std::string value = bytes_at(pair, "value");
-  const std::int64_t revision = number_at(pair, "mod_revision");
-  if (!key_ || !key.starts_with(*key_ + '\0')) {
+std::size_t Joiner::add(Pair pair) {
+  if (!key_ || !pair.key.starts_with(*key_ + '\0')) {
     flush();
-    key_ = std::move(key);
-    revision_ = revision;
+    key_ = std::move(pair.key);
+    revision_ = pair.revision;
   }
-  if (revision == revision_) sealed_ += value;
-  return value.size();
+  if (pair.revision == revision_) sealed_ += pair.value;
+  return pair.value.size();
 }
 
 void Joiner::flush() {
@@ -85,10 +77,7 @@ Pager::Pager(const std::string& prefix, const std::string& but)
   if (!but.empty()) rest_.emplace(end_of(prefix + but), end_of(prefix));
 }
 
-Json Pager::request() const {
-  return {
-      {"key", to_base64(from_)}, {"range_end", to_base64(to_)}, {"limit", std::to_string(limit_)}};
-}
+RangeRequest Pager::request() const { return {from_, to_, static_cast<std::int64_t>(limit_)}; }
 
 void Pager::go_past(const std::string& last_key, std::size_t bytes) {
   from_ = last_key + '\0';
@@ -115,10 +104,8 @@ void Pager::end_short_of_large() {
 }
 
 bool Pager::shrink(const Failure& failure) {
-  const std::string_view message = failure.what();
-  const bool too_large = message.find("larger than max") != std::string::npos ||
-                         (limit_ > first_page && message.find("Timeout") != std::string::npos);
-  if (!too_large || limit_ == 1) return false;
+  const bool timed_out = std::string_view(failure.what()).find("Timeout") != std::string::npos;
+  if (!timed_out || limit_ <= first_page) return false;
   limit_ = (limit_ + 3) / 4;
   return true;
 }

@@ -1,7 +1,7 @@
 // How a record lies in etcd's key-value pairs, and how a range of them is read in pages.
 //
-// etcd's database has no checksums, so each value starts with one. Until etcd 3.4.17 the gateway
-// passes no reply over 4 MiB, so a large value is cut into parts, under keys that follow its own.
+// etcd's database has no checksums, so each value starts with one. A large value is cut into parts,
+// under keys that follow its own, so that no page need be much larger than the others.
 #pragma once
 
 #include <functional>
@@ -11,7 +11,7 @@
 #include <string_view>
 
 #include "base/error.hpp"
-#include "etcd/gateway.hpp"
+#include "etcd/kv.hpp"
 #include "protocol/records.hpp"
 
 namespace adhex::etcd {
@@ -19,9 +19,9 @@ namespace adhex::etcd {
 /// The checksum that a value starts with.
 std::uint64_t seal_of(std::string_view key, std::string_view value);
 
-/// These append to the operations of a transaction. No key holds a zero byte.
-void add_put(Json& operations, const std::string& key, std::string_view value);
-void add_erase(Json& operations, const std::string& key);
+/// No key holds a zero byte.
+void add_put(Txn& txn, const std::string& key, std::string_view value);
+void add_erase(Txn& txn, const std::string& key);
 
 /// Makes records of pairs that come in the order of their keys.
 class Joiner {
@@ -29,7 +29,7 @@ class Joiner {
   explicit Joiner(std::function<void(Record)> each) : each_(std::move(each)) {}
 
   /// Returns the bytes of its value.
-  std::size_t add(const Json& pair);
+  std::size_t add(Pair pair);
   /// Call it after the last pair.
   void flush();
   /// Whether a record was left out because it failed its checksum.
@@ -51,7 +51,7 @@ class Pager {
   explicit Pager(const std::string& prefix, const std::string& but = {});
 
   bool done() const { return from_ == end_; }
-  Json request() const;
+  RangeRequest request() const;
   /// The sizes of the large records, by key. Later pages end before they hold too much of those.
   void expect(std::map<std::string, std::size_t> large) { large_ = std::move(large); }
   /// After a full page.

@@ -41,10 +41,10 @@ std::string generation_key(std::int64_t generation) {
   return fmt::format("generation/{}", generation);
 }
 
-Json put(const std::string& key, std::string_view value) {
-  Json operations = Json::array();
-  add_put(operations, key, value);
-  return operations;
+Txn confirmation() {
+  Txn txn;
+  add_put(txn, confirmation_key, "");
+  return txn;
 }
 
 /// What the list says of a record.
@@ -65,18 +65,17 @@ std::uint64_t sum_of(const std::vector<Record>& records) {
 }
 
 /// Returns the seal that it has listed.
-std::uint64_t add_listed(Json& operations, const Record& record) {
-  add_put(operations, record.key, record.value.view());
+std::uint64_t add_listed(Txn& txn, const Record& record) {
+  add_put(txn, record.key, record.value.view());
   const std::uint64_t seal = listed_seal(record);
   if (record.key != unlisted_key)
-    add_put(operations, seals_prefix + record.key,
-            encode(Listing{seal, record.value.size()}).view());
+    add_put(txn, seals_prefix + record.key, encode(Listing{seal, record.value.size()}).view());
   return seal;
 }
 
-void add_roster(Json& operations, const Roster& roster) {
-  add_listed(operations, {marks_key, encode(std::pair(roster.marks, roster.past))});
-  add_listed(operations, {roster_key, encode(roster.seats)});
+void add_roster(Txn& txn, const Roster& roster) {
+  add_listed(txn, {marks_key, encode(std::pair(roster.marks, roster.past))});
+  add_listed(txn, {roster_key, encode(roster.seats)});
 }
 
 std::vector<std::string> listed_keys_of(const Transaction& transaction) {
@@ -95,27 +94,16 @@ bool changes_a_job(const std::vector<std::string>& listed_keys) {
 }
 
 /// Adds the seals that it puts to `sum`.
-Json operations_of(const Transaction& transaction, std::uint64_t& sum) {
-  Json operations = Json::array();
+Txn operations_of(const Transaction& transaction, std::uint64_t& sum) {
+  Txn txn;
   for (const Record& record : transaction.puts) {
-    sum += add_listed(operations, {records_prefix + record.key, record.value});
+    sum += add_listed(txn, {records_prefix + record.key, record.value});
   }
   for (const std::string& key : transaction.erases) {
-    add_erase(operations, records_prefix + key);
-    add_erase(operations, fmt::format("{}{}{}", seals_prefix, records_prefix, key));
+    add_erase(txn, records_prefix + key);
+    add_erase(txn, fmt::format("{}{}{}", seals_prefix, records_prefix, key));
   }
-  return operations;
-}
-
-Json look_up(const std::string& key) {
-  return {{"request_range", {{"key", to_base64(key)}, {"serializable", true}}}};
-}
-
-Json compare(const std::string& key, const char* relation, std::int64_t revision) {
-  return {{"key", to_base64(key)},
-          {"target", "MOD"},
-          {"result", relation},
-          {"mod_revision", std::to_string(revision)}};
+  return txn;
 }
 
 void note_last_change(Roster& roster, const std::vector<Record>& records) {
@@ -124,8 +112,6 @@ void note_last_change(Roster& roster, const std::vector<Record>& records) {
     if (record.key == receipt_key) roster.note_receipt(decode<std::int64_t>(record.value));
   }
 }
-
-bool succeeded(const Json& reply) { return reply.value("succeeded", false); }
 
 }  // namespace
 
@@ -156,21 +142,18 @@ Committed Table::commit(const Transaction& transaction, Duration timeout) {
   const std::vector<std::string> keys = listed_keys_of(transaction);
   Digest digest = keys.empty() ? Digest{} : digest_without(keys);
   while (true) {
-    Json conditions = Json::array();
-    for (const auto& [key, revision] : transaction.conditions) {
-      conditions.push_back(compare(records_prefix + key, "EQUAL", narrow(revision)));
-    }
-    Json operations = operations_of(transaction, digest.sum);
-    if (changes_a_job(keys)) add_listed(operations, {change_key, Bytes()});
+    Txn txn = operations_of(transaction, digest.sum);
+    for (const auto& [key, revision] : transaction.conditions)
+      txn.if_at_revision(records_prefix + key, narrow(revision));
+    if (changes_a_job(keys)) add_listed(txn, {change_key, Bytes()});
     if (!keys.empty()) {
-      conditions.push_back(compare(digest_key, "EQUAL", digest.version));
-      add_put(operations, digest_key, encode(digest.sum).view());
+      txn.if_at_revision(digest_key, digest.version);
+      add_put(txn, digest_key, encode(digest.sum).view());
     }
-    const Json reply = transact(std::move(conditions), std::move(operations), timeout);
+    const Txn::Reply reply = transact(std::move(txn), timeout);
     if (changes_a_job(keys)) write_receipt();
-    confirm(reply.at("header"), call_timeout);
-    if (succeeded(reply))
-      return {Committed::Status::done, widen(number_at(reply.at("header"), "revision"))};
+    confirm(reply.header, call_timeout);
+    if (reply.succeeded) return {Committed::Status::done, widen(reply.header.revision)};
     if (keys.empty()) return {Committed::Status::conflict};
     const std::int64_t tried = std::exchange(digest, digest_without(keys)).version;
     if (digest.version == tried) return {Committed::Status::conflict};
@@ -179,10 +162,11 @@ Committed Table::commit(const Transaction& transaction, Duration timeout) {
 }
 
 Table::Digest Table::digest_without(const std::vector<std::string>& keys) {
-  Json reads = Json::array({look_up(digest_key)});
-  for (const std::string& key : keys) reads.push_back(look_up(seals_prefix + key));
-  const Json reply = gateway_.call("kv/txn", {{"success", std::move(reads)}}, call_timeout);
-  if (!list_checked_) check_list(number_at(reply.at("header"), "revision"));
+  Txn reads;
+  reads.look_up(digest_key);
+  for (const std::string& key : keys) reads.look_up(seals_prefix + key);
+  const Txn::Reply reply = gateway_.call(reads, call_timeout);
+  if (!list_checked_) check_list(reply.header.revision);
   Digest digest;
   Joiner joiner([&](const Record& record) {
     if (record.key != digest_key) {
@@ -192,10 +176,7 @@ Table::Digest Table::digest_without(const std::vector<std::string>& keys) {
       digest.version = record.revision;
     }
   });
-  for (const Json& response : reply.at("responses")) {
-    for (const Json& pair : response.at("response_range").value("kvs", Json::array()))
-      joiner.add(pair);
-  }
+  for (const Pair& pair : reply.found) joiner.add(pair);
   joiner.flush();
   require_sound(!joiner.found_damage());
   return digest;
@@ -262,31 +243,30 @@ std::optional<VersionedRoster> Table::roster() {
 }
 
 VersionedRoster Table::set_roster(Roster roster, std::int64_t version) {
-  Json operations = Json::array();
-  add_roster(operations, roster);
-  const Json reply = transact(Json::array({compare(roster_key, "EQUAL", version)}),
-                              std::move(operations), call_timeout);
-  if (!succeeded(reply)) fail("another keeper has changed the roster");
-  confirm(reply.at("header"), call_timeout);
-  const std::int64_t revision = number_at(reply.at("header"), "revision");
+  Txn txn;
+  add_roster(txn, roster);
+  const Txn::Reply reply = transact(txn.if_at_revision(roster_key, version), call_timeout);
+  if (!reply.succeeded) fail("another keeper has changed the roster");
+  confirm(reply.header, call_timeout);
+  const std::int64_t revision = reply.header.revision;
   roster.position = {generation_, revision};
   note_last_change(roster, read(change_key, revision, call_timeout).records);
   return {std::move(roster), revision};
 }
 
 void Table::seed(const Copy& copy, const Roster& roster, const std::function<bool()>& is_given_up) {
-  Json batch = Json::array();
+  Txn batch;
   std::size_t bytes = 0;
   std::uint64_t digest = 0;
   int batches = 0;
   const auto flush = [&] {
-    write_batch(std::exchange(batch, Json::array()), batches++, is_given_up);
+    write_batch(std::exchange(batch, {}), batches++, is_given_up);
     bytes = 0;
   };
   for (const auto& [key, value] : copy.records) {
     digest += add_listed(batch, {records_prefix + key, value});
     bytes += key.size() + value.size();
-    if (batch.size() >= largest_batch || bytes >= batch_bytes) flush();
+    if (batch.operations() >= largest_batch || bytes >= batch_bytes) flush();
   }
   add_put(batch, digest_key, encode(digest).view());
   add_listed(batch, {life_key, encode(roster.cluster_life)});
@@ -297,19 +277,15 @@ void Table::seed(const Copy& copy, const Roster& roster, const std::function<boo
 
 /// A batch that has timed out may still be on its way. So it is sent again only once a small write
 /// has overtaken it, and whichever copy comes second does nothing.
-void Table::write_batch(Json operations, int number, const std::function<bool()>& is_given_up) {
-  const Json is_next = {{"key", to_base64(batches_key)},
-                        {"target", "VERSION"},
-                        {"result", "EQUAL"},
-                        {"version", std::to_string(number)}};
-  add_put(operations, batches_key, "");
-  const Json batch = {{"compare", Json::array({is_next})}, {"success", std::move(operations)}};
-  const Json probe = {{"compare", Json::array({is_next})}, {"success", put(confirmation_key, "")}};
+void Table::write_batch(Txn batch, int number, const std::function<bool()>& is_given_up) {
+  add_put(batch, batches_key, "");
+  Txn probe = confirmation();
+  for (Txn* txn : {&batch, &probe}) txn->if_written(batches_key, number);
   const auto deadline = std::chrono::steady_clock::now() + batch_limit;
   for (bool is_due = true;;) {
     try {
-      const Json reply = gateway_.call("kv/txn", is_due ? batch : probe, bulk_timeout);
-      if (is_due || !succeeded(reply)) return;
+      const Txn::Reply reply = gateway_.call(is_due ? batch : probe, bulk_timeout);
+      if (is_due || !reply.succeeded) return;
       is_due = true;
     } catch (const Failure&) {
       if (is_given_up() || std::chrono::steady_clock::now() > deadline) throw;
@@ -320,17 +296,17 @@ void Table::write_batch(Json operations, int number, const std::function<bool()>
 }
 
 void Table::close() {
-  Json operations = Json::array();
-  add_erase(operations, generation_key(generation_));
-  transact(Json::array(), std::move(operations), call_timeout);
+  Txn txn;
+  add_erase(txn, generation_key(generation_));
+  transact(std::move(txn), call_timeout);
 }
 
 void Table::scrub() {
   std::uint64_t sum = 0;
-  const Json header = walk(records_prefix, 0, bulk_timeout,
-                           [&](const Record& record) { sum += listed_seal(record); });
-  require_sound(sum == digest_at(number_at(header, "revision")));
-  check_list(number_at(header, "revision"));
+  const Header header = walk(records_prefix, 0, bulk_timeout,
+                             [&](const Record& record) { sum += listed_seal(record); });
+  require_sound(sum == digest_at(header.revision));
+  check_list(header.revision);
 }
 
 /// What a release before the digest wrote has nothing to be checked against.
@@ -361,49 +337,48 @@ Table::Range Table::read(const std::string& prefix, std::int64_t revision, Durat
   range.header = walk(
       prefix, revision, timeout, [&](Record record) { range.records.push_back(std::move(record)); },
       but);
-  range.revision = revision > 0 ? revision : number_at(range.header, "revision");
+  range.revision = revision > 0 ? revision : range.header.revision;
   return range;
 }
 
 /// Reads page after page as of `revision`, or if that is 0, as of the first page, which alone
 /// needs the leader. Returns that page's header.
-Json Table::walk(const std::string& prefix, std::int64_t revision, Duration timeout,
-                 const std::function<void(Record)>& each, const std::string& but) {
-  Json header;
+Header Table::walk(const std::string& prefix, std::int64_t revision, Duration timeout,
+                   const std::function<void(Record)>& each, const std::string& but) {
+  std::optional<Header> header;
   Joiner joiner(each);
   for (Pager pager(prefix, but); !pager.done();) {
-    Json request = pager.request();
-    request["revision"] = std::to_string(std::max<std::int64_t>(revision, 0));
-    request["serializable"] = revision != 0;
-    Json page;
+    RangeRequest request = pager.request();
+    request.revision = std::max<std::int64_t>(revision, 0);
+    request.as_held = revision != 0;
+    Page page;
     try {
-      page = revision <= 0 ? gateway_.call_in_term("kv/range", request, timeout)
-                           : gateway_.call("kv/range", request, bulk_timeout);
+      page = revision <= 0 ? gateway_.call(request, timeout, Gateway::Until::end_of_term)
+                           : gateway_.call(request, bulk_timeout);
     } catch (const Failure& failure) {
       if (pager.shrink(failure)) continue;
       throw;
     }
-    if (revision <= 0) revision = number_at(page.at("header"), "revision");
-    if (header.is_null()) {
-      header = page.at("header");
-      if (page.value("more", false) && prefix.starts_with(records_prefix))
+    if (revision <= 0) revision = page.header.revision;
+    if (!header) {
+      header = page.header;
+      if (page.has_more && prefix.starts_with(records_prefix))
         pager.expect(large_records(prefix, revision, but));
     }
+    const std::string last_key = page.has_more ? page.pairs.at(page.pairs.size() - 1).key : "";
     std::size_t bytes = 1;
-    for (const Json& pair : page["kvs"]) bytes += joiner.add(pair);
-    page.value("more", false) ? pager.go_past(bytes_at(page["kvs"].back(), "key"), bytes)
-                              : pager.go_on();
+    for (Pair& pair : page.pairs) bytes += joiner.add(std::move(pair));
+    page.has_more ? pager.go_past(last_key, bytes) : pager.go_on();
   }
   joiner.flush();
   require_sound(!joiner.found_damage());
-  return header;
+  return header.value_or(Header());
 }
 
 std::optional<VersionedRoster> Table::roster_in(const Range& range) const {
   if (range.records.empty()) return std::nullopt;
   const Record& record = range.records.front();
-  Roster roster{{generation_, number_at(range.header, "revision")},
-                decode<std::vector<Seat>>(record.value)};
+  Roster roster{{generation_, range.header.revision}, decode<std::vector<Seat>>(record.value)};
   if (const Record& last = range.records.back(); last.key == marks_key) {
     std::tie(roster.marks, roster.past) = decode<std::pair<Marks, Past>>(last.value);
     roster.unfold();
@@ -412,16 +387,14 @@ std::optional<VersionedRoster> Table::roster_in(const Range& range) const {
   return VersionedRoster{std::move(roster), record.revision};
 }
 
-Json Table::transact(Json conditions, Json operations, Duration timeout) {
-  conditions.push_back(compare(generation_key(generation_), "GREATER", 0));
-  return gateway_.call_in_term(
-      "kv/txn", {{"compare", std::move(conditions)}, {"success", std::move(operations)}}, timeout);
+Txn::Reply Table::transact(Txn txn, Duration timeout) {
+  txn.if_exists(generation_key(generation_));
+  return gateway_.call(txn, timeout, Gateway::Until::end_of_term);
 }
 
 /// A member answers a write once it has applied all before it. This one's condition never holds.
 void Table::catch_up() {
-  transact(Json::array({compare(confirmation_key, "EQUAL", -1)}), put(confirmation_key, ""),
-           call_timeout);
+  transact(confirmation().if_at_revision(confirmation_key, -1), call_timeout);
 }
 
 /// For the last change that this member has applied, which most keepers therefore have. If another
@@ -433,23 +406,22 @@ void Table::write_receipt() {
     if (held.empty()) return;
     const std::int64_t change = held.front().revision;
     if (held.size() > 1 && decode<std::int64_t>(held.back().value) == change) return;
-    Json operations = Json::array();
-    add_listed(operations, {receipt_key, encode(change)});
-    const Json reply = transact(Json::array({compare(change_key, "EQUAL", change)}),
-                                std::move(operations), call_timeout);
-    if (succeeded(reply)) return;
-    confirm(reply.at("header"), call_timeout);  // It fails if the generation is over.
+    Txn txn;
+    add_listed(txn, {receipt_key, encode(change)});
+    const Txn::Reply reply = transact(txn.if_at_revision(change_key, change), call_timeout);
+    if (reply.succeeded) return;
+    confirm(reply.header, call_timeout);  // It fails if the generation is over.
   }
 }
 
 /// A new leader may take a write before it learns what its predecessor committed. Hence the terms.
-void Table::confirm(Json header, Duration timeout) {
+void Table::confirm(Header header, Duration timeout) {
   if (planted("answer-unconfirmed")) return;
   while (true) {
-    const Json reply = transact(Json::array(), put(confirmation_key, ""), timeout);
-    if (!succeeded(reply)) fail("generation {} of the records is over", generation_);
-    if (number_at(reply.at("header"), "raft_term") == number_at(header, "raft_term")) return;
-    header = reply.at("header");
+    const Txn::Reply reply = transact(confirmation(), timeout);
+    if (!reply.succeeded) fail("generation {} of the records is over", generation_);
+    if (reply.header.term == header.term) return;
+    header = reply.header;
   }
 }
 

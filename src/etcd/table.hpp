@@ -68,7 +68,7 @@ class Table {
  private:
   struct Range {
     std::vector<Record> records;
-    Json header;
+    Header header;
     std::int64_t revision = 0;  ///< As of which they were read.
   };
   struct Digest {
@@ -88,13 +88,13 @@ class Table {
   void require_sound(bool sound);
   Range read(const std::string& prefix, std::int64_t revision, Duration timeout,
              const std::string& but = {});
-  Json walk(const std::string& prefix, std::int64_t revision, Duration timeout,
-            const std::function<void(Record)>& each, const std::string& but = {});
+  Header walk(const std::string& prefix, std::int64_t revision, Duration timeout,
+              const std::function<void(Record)>& each, const std::string& but = {});
   std::vector<Record> records_in(Range range) const;
   std::optional<VersionedRoster> roster_in(const Range& range) const;
-  void write_batch(Json operations, int number, const std::function<bool()>& is_given_up);
-  Json transact(Json conditions, Json operations, Duration timeout);
-  void confirm(Json header, Duration timeout);
+  void write_batch(Txn batch, int number, const std::function<bool()>& is_given_up);
+  Txn::Reply transact(Txn txn, Duration timeout);
+  void confirm(Header header, Duration timeout);
   void catch_up();
   void write_receipt();
   std::int64_t widen(std::int64_t revision) const;

@@ -166,7 +166,6 @@ TEST(Keeper, TheLargestTransactionOutlastsARestart) {
   EXPECT_GT(cluster.load(0, "first").value().at(0).revision, before);
 }
 
-// Until 3.4.17, etcd's gateway passes no reply over 4 MiB.
 TEST(Keeper, LargeRecordsOutlastARestartAndLeaveNoPartsBehind) {
   RealCluster cluster(1);
   Texts expected;
@@ -428,10 +427,10 @@ TEST(Keeper, APageAfterSmallRecordsEndsShortOfManyLargeOnes) {
   Pager pager("r/");
   pager.expect({{"r/5", 1 << 20}, {"r/6", 1 << 20}, {"r/7", 7 << 20}, {"r/8", 7 << 20}});
   pager.go_past("r/1", 100);
-  EXPECT_EQ(bytes_at(pager.request(), "range_end"), "r/7");
+  EXPECT_EQ(pager.request().to, "r/7");
   pager.go_on();
-  EXPECT_EQ(bytes_at(pager.request(), "key"), "r/7");
-  EXPECT_EQ(bytes_at(pager.request(), "range_end"), "r/8");
+  EXPECT_EQ(pager.request().from, "r/7");
+  EXPECT_EQ(pager.request().to, "r/8");
   pager.go_on();
   pager.go_on();
   EXPECT_TRUE(pager.done());

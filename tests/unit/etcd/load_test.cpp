@@ -33,7 +33,7 @@ TEST(Load, OldRevisionsGoOnceTheyAreManyBytes) {
     cluster.put(0, "a", std::string(2 * mebibyte, 'x'));
     std::this_thread::sleep_for(50ms);
     try {
-      gateway.call("kv/range", {{"key", to_base64("a")}, {"revision", std::to_string(first)}}, 30s);
+      gateway.call(RangeRequest{.from = "a", .revision = first}, 30s);
     } catch (const Failure& failure) {
       return std::string_view(failure.what()).find("compacted") != std::string_view::npos;
     }

@@ -27,12 +27,17 @@ class PlainMember {
   void start() { process_.emplace(command_); }
   void kill() { process_.reset(); }
 
+  void put(const std::string& key) { call<Txn::Reply>(Txn().put(key, "")); }
+  bool holds(const std::string& key) { return !call<Page>(RangeRequest{key}).pairs.empty(); }
+
+ private:
   /// Tries until etcd answers.
-  Json call(const std::string& method, const std::string& key) {
-    Json reply;
+  template <class Reply>
+  Reply call(const auto& request) {
+    Reply reply;
     EXPECT_TRUE(eventually([&] {
       try {
-        reply = gateway_.call(method, {{"key", to_base64(key)}}, 1s);
+        reply = gateway_.call(request, 1s);
       } catch (const Failure&) {
         return false;
       }
@@ -40,9 +45,7 @@ class PlainMember {
     }));
     return reply;
   }
-  bool holds(const std::string& key) { return call("kv/range", key).contains("kvs"); }
 
- private:
   os::Address address_;
   Tls tls_;
   os::Command command_;
@@ -59,13 +62,13 @@ TEST(UnguardedEtcd, AnOldDiskOutvotesAnAcknowledgedWrite) {
   std::deque<PlainMember> members;
   for (const Seat& seat : seats)
     members.emplace_back(cluster, folder.path() / seat.node, seat, launch);
-  for (PlainMember& member : members) member.call("kv/put", "early");
+  for (PlainMember& member : members) member.put("early");
 
   members[1].kill();
   members[2].kill();
   fs::copy(folder.path() / "n1", folder.path() / "old", fs::copy_options::recursive);
   members[1].start();
-  members[0].call("kv/put", "precious");
+  members[0].put("precious");
   ASSERT_TRUE(members[1].holds("precious"));
 
   members[0].kill();
