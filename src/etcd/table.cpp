@@ -29,11 +29,8 @@ const std::string confirmation_key = "confirmation";
 const std::string batches_key = "batches";
 
 constexpr Duration bulk_timeout = 30s;
-/// etcd gives a request about 6 s, and its heartbeats wait behind it on a slow link. So the
-/// batches of a seed start small, and grow only while they are quick.
-constexpr std::size_t least_batch_bytes = std::size_t{128} << 10;
-constexpr std::size_t most_batch_bytes = std::size_t{1} << 20;
-constexpr Duration quick_batch = 150ms;
+/// etcd gives a request about 6 s, and its heartbeats wait behind it on a slow link.
+constexpr std::size_t batch_bytes = std::size_t{128} << 10;
 constexpr Duration batch_limit = 60s;
 constexpr std::size_t largest_batch = 2000;
 /// In place of a revision: whatever this member has. After an election, etcd 3.4 can hold up all
@@ -262,13 +259,8 @@ void Table::seed(const Copy& copy, const Roster& roster, const std::function<boo
   std::size_t bytes = 0;
   std::uint64_t digest = 0;
   int batches = 0;
-  std::size_t batch_bytes = least_batch_bytes;
   const auto flush = [&] {
-    const auto began = std::chrono::steady_clock::now();
     write_batch(std::exchange(batch, {}), batches++, is_given_up);
-    const bool was_quick = std::chrono::steady_clock::now() - began < quick_batch;
-    batch_bytes = std::clamp(was_quick ? 2 * batch_bytes : batch_bytes / 2, least_batch_bytes,
-                             most_batch_bytes);
     bytes = 0;
   };
   for (const auto& [key, value] : copy.records) {
