@@ -20,6 +20,8 @@ constexpr double left_by_leading = 0.1;
 /// A job that takes longer and never saves leaves half of the spare memory, since it can't give any
 /// back.
 constexpr double long_unsaved_seconds = 300;
+/// Longer jobs leave half of the headroom to these, even if they are small.
+constexpr double quick_core_seconds = 1;
 
 bool can_run(const control::Offer& offer, const Job& job) {
   const auto equation = offer.equations.find(job.problem.model);
@@ -225,8 +227,10 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan) cons
     const Use& use = uses_.at(plan.placement.nodes[node]);
     const control::Weight& weight = plan.weights[node];
     const std::uint64_t free = less(use.capacity().memory, use.reserved);
-    std::uint64_t most =
-        weight.most_of(free, is_small(live) ? 0 : use.capacity().memory / headroom_divisor);
+    const std::uint64_t headroom = use.capacity().memory / headroom_divisor;
+    std::uint64_t most = weight.most_of(free, is_small(live) ? 0 : headroom);
+    if (is_small(live) && live.demand.core_seconds > quick_core_seconds)
+      most = std::max(weight.least(), less(free, headroom / 2));
     if (leaves_half) most = std::max(weight.most_of(most, most), (weight.least() + most) / 2);
     most = within_limit(live.job, most);
     largest = std::max(largest, std::min(weight.ample, most));
