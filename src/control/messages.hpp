@@ -234,10 +234,14 @@ struct CopyReport {
 /// It climbs the tree to the leader. See membership/speed_trials.hpp.
 struct SpeedReport {
   NodeName node;
-  double seconds = 0;  ///< That the trial took on the mean thread.
+  double seconds = 0;  ///< That the trial took on the mean thread, or 0 if it made none.
   std::uint32_t hops = 0;
   bool starved = false;  ///< The node has blocks, which mostly wait for a core.
-  ADHEX_FIELDS(node, seconds, hops, starved)
+  /// The part of its cores that other processes leave: as its blocks have found, or if it has none,
+  /// as the system counts.
+  std::optional<double> left_to_blocks;
+  std::optional<double> left_idle;
+  ADHEX_FIELDS(node, seconds, hops, starved, left_to_blocks, left_idle)
 };
 
 /// Another message, with the line of the leader that its sender follows.

@@ -16,6 +16,7 @@ constexpr Duration between_a_nodes_trials = 5s;
 constexpr Duration verdicts_last = 30s;
 /// A job whose busiest node computes for more of the time is held back by no link.
 constexpr double unhindered = 0.7;
+constexpr double most_padding = 256 << 10;
 
 bool explains_delay(const control::Traffic& own, const control::Traffic& other) {
   constexpr double clearly = 1.25;
@@ -40,7 +41,10 @@ bool PassedLaps::is_repeat(const control::Probe& probe) {
 LinkTrials::LinkTrials(Host& host, std::uint64_t term, const MemberTable& members, JobLoads loads)
     : host_(host), term_(term), members_(members), loads_(std::move(loads)) {}
 
-void LinkTrials::doubt(const control::DoubtedLink& link) { doubts_[link.peer] += link.trip; }
+void LinkTrials::doubt(const NodeName& from, const control::DoubtedLink& link) {
+  Doubt& doubt = doubts_[link.peer];
+  doubt = {doubt.trips + link.trip, from};
+}
 
 bool LinkTrials::is_its_own(const control::Probe& probe) {
   return probe.traffic && probe.route.size() > 2;
@@ -48,6 +52,12 @@ bool LinkTrials::is_its_own(const control::Probe& probe) {
 
 void LinkTrials::receive(const control::Probe& probe) {
   if (!trial_) return;
+  if (std::optional<Load>& load = trial_->load; load && probe.stamp.time == load->began) {
+    const auto bytes = static_cast<double>(2 * trips_in_a_lap * probe.padding.size());
+    if (!load->bytes_per_second)
+      load->bytes_per_second = bytes / seconds(host_.now() - load->began);
+    return;
+  }
   const auto track = trial_->tracks.find({probe.route[0], probe.route[1]});
   if (track == trial_->tracks.end()) return;
   if (probe.route.size() < trips_in_a_lap) {
@@ -70,10 +80,13 @@ void LinkTrials::tick() {
     return !members_.answers(track.first.first) || !members_.answers(track.first.second);
   };
   if (std::ranges::any_of(trial_->tracks, has_lost_an_end)) return trial_.reset();
-  if (is_slower(*trial_, trial_->suspect, trial_->fellow)) {
-    failed_[trial_->suspect] = now;
-  } else if (is_slower(*trial_, trial_->fellow, trial_->suspect)) {
+  const Verdict of_suspect = judge(*trial_, trial_->suspect, trial_->fellow);
+  const Verdict of_fellow = judge(*trial_, trial_->fellow, trial_->suspect);
+  if (of_suspect == Verdict::awaited || of_fellow == Verdict::awaited) return;
+  if (of_fellow == Verdict::slow) {
     failed_[trial_->fellow] = now;
+  } else if (of_suspect == Verdict::slow || is_slow_between(*trial_)) {
+    failed_[trial_->suspect] = now;
   } else if (run_laps(*trial_)) {
     return;
   }
@@ -84,7 +97,7 @@ void LinkTrials::tick() {
 
 void LinkTrials::choose_trial() {
   next_choice_ = host_.now() + between_trials;
-  const std::map<NodeName, Duration> doubts = std::exchange(doubts_, {});
+  const std::map<NodeName, Doubt> doubts = std::exchange(doubts_, {});
   const std::vector<JobLoad> jobs = loads_();
   const NodeName* suspect = nullptr;
   const JobLoad* held_back = nullptr;
@@ -92,33 +105,45 @@ void LinkTrials::choose_trial() {
     if (!job.running_since || job.busiest >= unhindered || job.nodes.size() < 2) continue;
     for (const NodeName& node : job.nodes) {
       if (!doubts.contains(node) || tried_.contains(node) || !members_.answers(node)) continue;
-      if (suspect != nullptr && doubts.at(node) <= doubts.at(*suspect)) continue;
+      if (suspect != nullptr && doubts.at(node).trips <= doubts.at(*suspect).trips) continue;
       suspect = &node;
       held_back = &job;
     }
   }
-  if (suspect != nullptr) begin(*suspect, *held_back);
+  if (suspect != nullptr) begin(*suspect, doubts.at(*suspect).from, *held_back);
 }
 
 /// The fellow had best be as far from the witnesses, and as busy. The others take turns, so that no
 /// sick one spoils every trial.
-void LinkTrials::begin(const NodeName& suspect, const JobLoad& job) {
+void LinkTrials::begin(const NodeName& suspect, const NodeName& accuser, const JobLoad& job) {
   std::vector<NodeName> others;
   for (const auto& [name, node] : members_.nodes()) {
     if (name != suspect && node.answers() && !node.slow_link && !node.stalls)
       others.push_back(name);
   }
   if (others.size() < 2) return;
-  std::ranges::rotate(others, others.begin() + static_cast<int>(++trials_ % others.size()));
+  std::ranges::rotate(others, others.begin() + static_cast<int>(++trials_ / 2 % others.size()));
   const std::set<NodeName> in_job(job.nodes.begin(), job.nodes.end());
   const auto zone = [this](const NodeName& node) { return members_.find(node)->record.offer.zone; };
   std::ranges::stable_partition(others, [&](const auto& node) { return in_job.contains(node); });
+  if (trials_ % 2 == 0)
+    std::ranges::stable_partition(others, [&](const auto& node) { return node == accuser; });
   std::ranges::stable_partition(others,
                                 [&](const auto& node) { return zone(node) == zone(suspect); });
   Trial& trial = trial_.emplace(Trial{suspect, others[0]});
   for (std::size_t witness = 1; witness < std::min<std::size_t>(3, others.size()); ++witness) {
+    trial.witnesses.push_back(others[witness]);
     for (const NodeName& end : {suspect, others[0]}) trial.tracks[{others[witness], end}] = {};
   }
+  if (trial.fellow == accuser) trial.tracks[{accuser, suspect}] = {};
+}
+
+void LinkTrials::send_lap(const NodeName& one, const NodeName& other, Bytes padding) {
+  std::vector<NodeName> route{one};
+  for (int trip = 0; trip < trips_in_a_lap; ++trip) route.insert(route.end(), {other, one});
+  route.push_back(host_.name());
+  send(host_, one,
+       control::Probe{{term_, host_.now()}, route, 0, std::move(padding), control::Traffic{}});
 }
 
 /// Returns whether any lap is awaited.
@@ -131,14 +156,9 @@ bool LinkTrials::run_laps(Trial& trial) {
     if (is_under_way || track.size() == laps_in_a_trial) continue;
     const control::Stamp stamp{term_, host_.now()};
     track[stamp.time];
-    std::vector<NodeName> route{ends.first};
-    for (int trip = 0; trip < trips_in_a_lap; ++trip)
-      route.insert(route.end(), {ends.second, ends.first});
-    route.push_back(host_.name());
-    send(host_, ends.first,
-         control::Probe{.stamp = stamp, .route = route, .traffic = control::Traffic{}});
+    send_lap(ends.first, ends.second, {});
     // The verdict may come before a slow lap ends.
-    route = {ends.first, ends.second, host_.name()};
+    const std::vector<NodeName> route{ends.first, ends.second, host_.name()};
     send(host_, ends.first,
          control::Probe{.stamp = stamp, .route = route, .traffic = control::Traffic{}});
   }
@@ -159,15 +179,38 @@ std::pair<Duration, Duration> LinkTrials::median_lap(const Track& track) const {
   return {least[laps_in_a_trial / 2], most[laps_in_a_trial / 2]};
 }
 
-bool LinkTrials::is_slower(const Trial& trial, const NodeName& node, const NodeName& other) const {
-  if (trial.traffic.size() < 2 || explains_delay(trial.traffic.at(node), trial.traffic.at(other)))
-    return false;
-  return std::ranges::all_of(trial.tracks, [&](const auto& track) {
-    const NodeName& witness = track.first.first;
-    const Duration lap = median_lap(trial.tracks.at({witness, node})).first;
-    return lap > trips_in_a_lap * quick_trip &&
-           lap / times_as_long > median_lap(trial.tracks.at({witness, other})).second;
-  });
+bool LinkTrials::is_slower(const Track& track, const Track& other) const {
+  const Duration lap = median_lap(track).first;
+  return lap > trips_in_a_lap * quick_trip && lap / times_as_long > median_lap(other).second;
+}
+
+/// The load is what `node` carries in the time of the longest lap.
+LinkTrials::Verdict LinkTrials::judge(Trial& trial, const NodeName& node, const NodeName& other) {
+  const auto finds_it_slower = [&](const NodeName& witness) {
+    return is_slower(trial.tracks.at({witness, node}), trial.tracks.at({witness, other}));
+  };
+  if (trial.traffic.size() < 2 || !std::ranges::all_of(trial.witnesses, finds_it_slower))
+    return Verdict::none;
+  const control::Traffic& own = trial.traffic.at(node);
+  control::Traffic others = trial.traffic.at(other);
+  if (trial.load) others.most = std::max(others.most, trial.load->bytes_per_second.value_or(0));
+  if (!explains_delay(own, others)) return Verdict::slow;
+  if (!trial.load) {
+    const double bytes = own.now * seconds(longest_lap) / (2 * trips_in_a_lap);
+    const auto padding = static_cast<std::size_t>(std::min(bytes + 1, most_padding));
+    trial.load = {host_.now()};
+    send_lap(trial.witnesses.front(), other, Bytes::adopt(std::string(padding, '\0')));
+  }
+  const bool is_open =
+      !trial.load->bytes_per_second && host_.now() - trial.load->began < longest_lap;
+  return is_open ? Verdict::awaited : Verdict::none;
+}
+
+bool LinkTrials::is_slow_between(const Trial& trial) const {
+  const auto direct = trial.tracks.find({trial.fellow, trial.suspect});
+  return direct != trial.tracks.end() && std::ranges::all_of(trial.tracks, [&](const auto& track) {
+           return track.first == direct->first || is_slower(direct->second, track.second);
+         });
 }
 
 std::set<NodeName> LinkTrials::slow() const {

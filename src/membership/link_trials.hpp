@@ -5,7 +5,11 @@
 // the suspect, and another between that witness and a fellow of the suspect's. The suspect's link
 // is slow if its laps mostly take many times as long, for each of two witnesses. Busy cores and a
 // slow network delay all laps alike. But laps also queue behind ghosts, so a link is not slow
-// beside one that carries less, unless that one has lately shown that it can carry more.
+// beside one that carries less, unless that one has lately shown that it can carry more. If it has
+// not, it gets a lap of long probes to show that.
+//
+// In every second trial the fellow is the node that complained, and laps also run between the two.
+// If only those are slow, so is a link between sound machines, and the suspect takes the blame.
 #pragma once
 
 #include <deque>
@@ -38,7 +42,7 @@ class LinkTrials {
  public:
   LinkTrials(Host& host, std::uint64_t term, const MemberTable& members, JobLoads loads);
 
-  void doubt(const control::DoubtedLink& link);
+  void doubt(const NodeName& from, const control::DoubtedLink& link);
   static bool is_its_own(const control::Probe& probe);
   void receive(const control::Probe& probe);
   /// Call it twice a second.
@@ -49,24 +53,40 @@ class LinkTrials {
  private:
   /// When each lap began, and how long it took if it has ended.
   using Track = std::map<Duration, std::optional<Duration>>;
+  struct Doubt {
+    Duration trips{};  ///< All that were reported since the last choice.
+    NodeName from;     ///< The last.
+  };
+  /// A lap of long probes.
+  struct Load {
+    Duration began;
+    std::optional<double> bytes_per_second;  ///< Once it has ended.
+  };
   struct Trial {
     NodeName suspect;
     NodeName fellow;
-    std::map<std::pair<NodeName, NodeName>, Track> tracks;  ///< By the witness, and the other end.
+    std::vector<NodeName> witnesses;
+    std::map<std::pair<NodeName, NodeName>, Track> tracks;  ///< By their two ends.
     std::map<NodeName, control::Traffic> traffic;
+    std::optional<Load> load;
   };
+  enum class Verdict : std::uint8_t { none, awaited, slow };
   void choose_trial();
-  void begin(const NodeName& suspect, const JobLoad& job);
+  void begin(const NodeName& suspect, const NodeName& accuser, const JobLoad& job);
+  void send_lap(const NodeName& one, const NodeName& other, Bytes padding);
   bool run_laps(Trial& trial);
   /// The least and the most that the median of all its laps can come to.
   std::pair<Duration, Duration> median_lap(const Track& track) const;
-  bool is_slower(const Trial& trial, const NodeName& node, const NodeName& other) const;
+  bool is_slower(const Track& track, const Track& other) const;
+  /// Of `node`'s link, beside `other`'s. It may begin the trial's load.
+  Verdict judge(Trial& trial, const NodeName& node, const NodeName& other);
+  bool is_slow_between(const Trial& trial) const;
 
   Host& host_;
   std::uint64_t term_;
   const MemberTable& members_;
   JobLoads loads_;
-  std::map<NodeName, Duration> doubts_;  ///< The trips that were reported since the last choice.
+  std::map<NodeName, Doubt> doubts_;
   Duration next_choice_{};
   std::optional<Trial> trial_;
   std::size_t trials_ = 0;

@@ -22,6 +22,7 @@ constexpr Duration wide_jobs_settle = 12s;
 constexpr Duration trials_last = 12s;
 constexpr std::size_t starved_trials = 3;
 constexpr double starving_pace = 1.0 / 3;
+constexpr double crowded_pace = 0.7;
 
 }  // namespace
 
@@ -42,12 +43,15 @@ void SickNodes::receive(const NodeName& from, const control::HealthReport& repor
   if (!members_.answers(from)) return;
   heard_[from] = {host_.now(), report.slow_links};
   members_.set_defect(from, report.defect ? report.defect : own_finding(from));
-  if (report.doubted_link && !members_.single_machine()) link_trials_.doubt(*report.doubted_link);
+  if (report.doubted_link && !members_.single_machine())
+    link_trials_.doubt(from, *report.doubted_link);
   if (report.slow_disk) members_.health(from).blame_disk(host_.now());
 }
 
 void SickNodes::receive(const control::SpeedReport& report) {
-  if (!members_.answers(report.node) || !(report.seconds > 0)) return;
+  if (!members_.answers(report.node)) return;
+  judge_cores(report);
+  if (!(report.seconds > 0)) return;
   Trial& trial = trials_[report.node];
   trial.rate = 1 / report.seconds / members_.find(report.node)->record.offer.capacity.speed;
   trial.time = host_.now();
@@ -61,12 +65,37 @@ void SickNodes::receive(const control::SpeedReport& report) {
     members_.health(report.node).blame_starving(host_.now(), best);
 }
 
+/// On a host that is overloaded, idle nodes have no more left. A job of several nodes compares them
+/// itself, and its network takes a part of each one's cores.
+void SickNodes::judge_cores(const control::SpeedReport& report) {
+  Cores& own = cores_[report.node];
+  if (!is_current(std::exchange(own.time, host_.now())) || !report.left_to_blocks)
+    own.left_to_blocks.clear();
+  own.left_idle = report.left_idle;
+  if (report.left_to_blocks) own.left_to_blocks.push_back(*report.left_to_blocks);
+  if (own.left_to_blocks.size() > starved_trials) own.left_to_blocks.pop_front();
+  if (own.left_to_blocks.size() < starved_trials) return;
+  std::vector<double> idle;
+  for (const auto& [node, cores] : cores_) {
+    if (cores.left_idle && is_current(cores.time)) idle.push_back(*cores.left_idle);
+  }
+  if (idle.empty()) return;
+  const auto median = idle.begin() + std::ssize(idle) / 2;
+  std::ranges::nth_element(idle, median);
+  const double left = std::ranges::max(own.left_to_blocks);
+  const auto spreads_from_it = [&](const JobLoad& job) {
+    return job.nodes.size() > 1 && std::ranges::count(job.nodes, report.node) > 0;
+  };
+  if (left < crowded_pace * *median && std::ranges::none_of(loads_(), spreads_from_it))
+    members_.health(report.node).blame_starving(host_.now(), left / *median);
+}
+
 /// If all others are busy, their last trials count: they would make new ones if they starved.
 double SickNodes::pace_beside_others(const NodeName& node, double rate) const {
   std::vector<double> rates;
   std::vector<double> earlier;
   for (const auto& [other, trial] : trials_) {
-    if (other != node) (is_current(trial) ? rates : earlier).push_back(trial.rate);
+    if (other != node) (is_current(trial.time) ? rates : earlier).push_back(trial.rate);
   }
   if (rates.empty()) rates = std::move(earlier);
   if (rates.empty()) return 1;
@@ -75,8 +104,8 @@ double SickNodes::pace_beside_others(const NodeName& node, double rate) const {
   return rate / *median;
 }
 
-bool SickNodes::is_current(const Trial& trial) const {
-  return host_.now() - trial.time < trials_last * fewer_health_messages(members_.nodes().size());
+bool SickNodes::is_current(Duration trial) const {
+  return host_.now() - trial < trials_last * fewer_health_messages(members_.nodes().size());
 }
 
 /// A node that is busy now counts with its last trial, so that a lone spare has a yardstick.
@@ -132,6 +161,7 @@ void SickNodes::tick() {
     if (expired) members_.set_defect(of.first, own_finding(of.first));
     return expired;
   });
+  std::erase_if(cores_, [this](const auto& of) { return !is_current(of.second.time); });
   judge_trials();
   link_trials_.tick();
   const std::set<NodeName> blamed = blamed_links();

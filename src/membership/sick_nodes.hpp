@@ -46,9 +46,16 @@ class SickNodes {
     /// How the last few compared with other nodes', if the node has been starved since.
     std::deque<double> starved_paces;
   };
+  /// What other processes leave of a node's cores, in its last few reports.
+  struct Cores {
+    Duration time{};
+    std::deque<double> left_to_blocks;
+    std::optional<double> left_idle;
+  };
   void tick();
+  void judge_cores(const control::SpeedReport& report);
   void judge_trials();
-  bool is_current(const Trial& trial) const;
+  bool is_current(Duration trial) const;
   double pace_beside_others(const NodeName& node, double rate) const;
   std::optional<Defect> own_finding(const NodeName& node) const;
   std::set<NodeName> blamed_links() const;
@@ -60,6 +67,7 @@ class SickNodes {
   LinkTrials link_trials_;
   std::map<NodeName, Heard> heard_;
   std::map<NodeName, Hang> hangs_;
+  std::map<NodeName, Cores> cores_;
   std::map<NodeName, Trial> trials_;  ///< Each node's last.
   Lifetime lifetime_;
 };

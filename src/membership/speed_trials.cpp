@@ -24,6 +24,8 @@ constexpr double memory_of_stolen_time = 0.95;
 constexpr double least_wanted_seconds = 0.2;
 constexpr double most_stolen_share = 0.75;
 constexpr Duration between_looks = 4s;
+/// Of its cores. A node that gets more says nothing.
+constexpr double fair_part = 0.7;
 
 }  // namespace
 
@@ -68,21 +70,37 @@ double SpeedTrials::slowdown_by_host() const {
   return 1 / (left * left);
 }
 
-/// Whether its threads have had no core for most of the time for which they wanted one.
-bool SpeedTrials::has_been_starved() {
+/// It is starved if its threads have had no core for most of the time for which they wanted one.
+void SpeedTrials::look_at_cores() {
+  found_ = {host_.name()};
   const std::optional<Usage> now = host_.usage();
-  const std::optional<Usage> last = std::exchange(at_last_look_, now);
-  if (!now || !last) return false;
-  const double denied =
-      now->run_delay - last->run_delay + (now->stolen - last->stolen) * host_.threads();
-  return denied > std::max(now->pool - last->pool, seconds(between_looks) / 4);
+  if (!now) return;
+  const bool has_blocks = services_.has_blocks();
+  const std::optional<Look> last = std::exchange(last_look_, Look{host_.now(), *now, has_blocks});
+  if (!last || last->had_blocks != has_blocks) return;
+  const double stolen = now->stolen - last->usage.stolen;
+  const double passed = seconds(host_.now() - last->time);
+  const double taken = now->other_processes - last->usage.other_processes;
+  if (!has_blocks) {
+    found_.left_idle = 1 - (taken + stolen) / passed;
+    return;
+  }
+  const double used = now->pool - last->usage.pool;
+  const double delayed = now->run_delay - last->usage.run_delay;
+  const double least_denied = seconds(between_looks) / 4;
+  found_.starved = delayed + stolen * host_.threads() > std::max(used, least_denied);
+  // A quota delays threads too, and an idle node can't tell that it has one.
+  if (delayed > least_denied && used < fair_part * (used + delayed) &&
+      taken > (1 - fair_part) * passed)
+    found_.left_to_blocks = used / (used + delayed);
 }
 
 void SpeedTrials::report() {
   if (unreported_.empty() || !joiner_.admitted()) return;
   std::ranges::sort(unreported_);
-  send_({host_.name(), unreported_[(unreported_.size() - 1) / 2] * slowdown_by_host(), 0,
-         is_starved_});
+  found_.node = host_.name();
+  found_.seconds = unreported_[(unreported_.size() - 1) / 2] * slowdown_by_host();
+  send_(found_);
   unreported_.clear();
   ++reports_;
 }
@@ -94,18 +112,15 @@ void SpeedTrials::tick() {
   if (std::exchange(term_, state.leader().term) != state.leader().term) pauses_.reset();
   const Duration now = host_.now();
   if (running_ > 0 || now < not_before_) return;
-  if (services_.has_blocks()) {
-    if (now < next_look_) return;
-    next_look_ = now + between_looks;
-    if (!has_been_starved()) return;
-  } else {
-    at_last_look_.reset();
-    if (!pauses_.due(now)) return;
-  }
-  is_starved_ = services_.has_blocks();
+  const bool has_blocks = services_.has_blocks();
+  if (has_blocks ? now < next_look_ : !pauses_.due(now)) return;
+  if (has_blocks) next_look_ = now + between_looks;
+  look_at_cores();
+  const bool tries = !has_blocks || found_.starved;
+  if (!tries && !found_.left_to_blocks) return;
   not_before_ = now + std::ssize(state.nodes()) * between_any_trials /
                           (reports_ < early_reports ? early_reports : 1);
-  run_trial();
+  tries ? run_trial() : send_(found_);
 }
 
 /// All threads run at once, as in a job: cores may share their arithmetic units, or a quota.

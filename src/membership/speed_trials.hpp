@@ -2,7 +2,8 @@
 // the leader knows which machines are slow before it places a job, and learns when a machine that
 // it has relieved is quick again. A node that has blocks is measured by them. But they
 // compare it only with their job's other nodes, so while it is starved of cores it makes trials
-// too.
+// too. Those scatter too widely to show a core that is only half taken, so it also tells how much
+// of its cores it gets, and an idle node how much it would get.
 //
 // A crowded host lets a virtual machine that has just woken run for as long as a trial takes. So a
 // trial is also weighed by the time that the host has lately stolen from the machine.
@@ -24,7 +25,7 @@ class SpeedTrials {
   void report();
   void tick();
   void run_trial();
-  bool has_been_starved();
+  void look_at_cores();
   void read_stolen_time();
   double slowdown_by_host() const;
 
@@ -51,8 +52,13 @@ class SpeedTrials {
   std::optional<CoreTime> last_read_;
   CoreTime lately_;
   Duration next_look_{};
-  std::optional<Usage> at_last_look_;  ///< For starvation, while it has had blocks.
-  bool is_starved_ = false;            ///< As the present trial began.
+  struct Look {
+    Duration time;
+    Usage usage;
+    bool had_blocks;
+  };
+  std::optional<Look> last_look_;
+  control::SpeedReport found_;  ///< By that look.
   Lifetime lifetime_;
 };
 

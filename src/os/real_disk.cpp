@@ -31,8 +31,8 @@ bool for_each_file(const fs::path& folder, Visit visit) {
     std::error_code unknown;
     if (entry->is_directory(unknown)) {
       whole = for_each_file(entry->path(), visit) && whole;
-    } else if (const std::uintmax_t size = entry->file_size(unknown); !is_absence(unknown)) {
-      visit(entry->path(), unknown ? 0 : size);
+    } else {
+      visit(entry->path());
     }
   }
   return whole && (!error || is_absence(error));
@@ -46,7 +46,7 @@ RealDisk::RealDisk(asio::io_context& io, const fs::path& folder)
       lock_(lock_folder(folder)),
       writers_(writing_threads),
       readers_(reading_threads) {
-  for_each_file(folder_, [](const fs::path& file, std::uint64_t /*size*/) {
+  for_each_file(folder_, [](const fs::path& file) {
     std::error_code ignored;
     if (is_unfinished(file)) fs::remove(file, ignored);
   });
@@ -207,11 +207,13 @@ void RealDisk::sync(const std::string& folder,
 void RealDisk::list(const std::string& folder, std::function<void(Listing)> done) {
   const auto work = [this, folder] {
     std::vector<Entry> entries;
-    const bool whole =
-        for_each_file(path_of(folder), [&](const fs::path& file, std::uint64_t size) {
-          if (is_unfinished(file) || file.filename().native().starts_with('.')) return;
-          entries.push_back({file.lexically_relative(folder_), size});
-        });
+    const bool whole = for_each_file(path_of(folder), [&](const fs::path& file) {
+      if (is_unfinished(file) || file.filename().native().starts_with('.')) return;
+      std::error_code unknown;
+      const std::uintmax_t size = fs::file_size(file, unknown);
+      if (!is_absence(unknown))
+        entries.push_back({file.lexically_relative(folder_), unknown ? 0 : size});
+    });
     return whole && is_mounted() ? Listing(std::move(entries)) : Listing();
   };
   enqueue(readers_, folder, work, std::move(done));

@@ -98,9 +98,18 @@ void UsageMeter::read_cores(double own_seconds) {
   }
   if (cores == 0) return;
   const auto ticks_per_second = static_cast<double>(::sysconf(_SC_CLK_TCK));
-  last_.stolen = static_cast<double>(stolen) / ticks_per_second / cores;
   const double of_others = static_cast<double>(busy) / ticks_per_second - own_seconds;
-  last_.other_processes = std::max(last_.other_processes, of_others / cores);
+  const Usage read{.stolen = static_cast<double>(stolen) / ticks_per_second / cores,
+                   .other_processes = of_others / cores};
+  // Other cores have other counts.
+  if (!CPU_EQUAL(&allowed, &allowed_)) {
+    allowed_ = allowed;
+    offset_ = {.stolen = last_.stolen - read.stolen,
+               .other_processes = last_.other_processes - read.other_processes};
+  }
+  last_.stolen = offset_.stolen + read.stolen;
+  last_.other_processes =
+      std::max(last_.other_processes, offset_.other_processes + read.other_processes);
 }
 
 }  // namespace adhex::os

@@ -1,6 +1,8 @@
 // Reads what the system has counted of this process's threads, and of its cores.
 #pragma once
 
+#include <sched.h>
+
 #include <sys/types.h>
 
 #include <chrono>
@@ -34,6 +36,8 @@ class UsageMeter {
   std::mutex mutex_;
   std::vector<Thread> threads_;
   std::chrono::steady_clock::time_point files_read_;
+  cpu_set_t allowed_{};
+  Usage offset_;  ///< From the counts of those cores.
   Usage last_;
 };
 

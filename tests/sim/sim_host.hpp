@@ -67,8 +67,14 @@ class SimHost final : public Host {
   /// If set, the machine wants a tenth of its core, and its host steals this share of that.
   std::optional<double> stolen_share;
   bool is_starved = false;  ///< Its threads wait for a core for nine tenths of the time.
+  /// If set, other processes take this share of its core. Its tasks are no slower for that.
+  std::optional<double> others_share;
   std::optional<Usage> usage() override {
     if (is_starved) return Usage{.pool = seconds(now()) * 0.1, .run_delay = seconds(now()) * 0.9};
+    if (others_share) {
+      const double taken = seconds(now()) * *others_share;
+      return Usage{.pool = seconds(now()) - taken, .run_delay = taken, .other_processes = taken};
+    }
     if (!stolen_share) return std::nullopt;
     const double wanted = seconds(now()) / 10;
     return Usage{.event_own = wanted * (1 - *stolen_share), .stolen = wanted * *stolen_share};

@@ -25,6 +25,15 @@ std::map<NodeName, std::string> notes_of(SimCluster& cluster) {
   return notes;
 }
 
+std::int64_t padding_of(const Message& sent) {
+  if (sent.channel != Channel::cluster) return 0;
+  control::Message message = control::decode_message(sent.bytes);
+  if (const auto* wrapped = std::get_if<control::InLine>(&message))
+    message = control::decode_message(Bytes(wrapped->message));
+  const auto* probe = std::get_if<control::Probe>(&message);
+  return probe != nullptr && probe->traffic ? std::ssize(probe->padding) : 0;
+}
+
 /// A gradient of 27 blocks on nine of ten machines. It takes 78 s, and the test begins in its
 /// reverse pass, when it has run too long to count as small.
 class Ward {
@@ -180,8 +189,13 @@ class SmallWard {
   void narrow_all_links(Duration per_ghost) {
     world.network.tap = [this, per_ghost](const Message& message) {
       if (message.from == message.to) return true;
+      if (is_widened && message.from != patient) return true;
+      if (message.channel == Channel::ghosts) ghost_bytes = std::ssize(message.bytes);
       Duration& due = last_due[{message.from, {}}];
-      due = std::max(due, world.now()) + (message.channel == Channel::ghosts ? per_ghost : 50us);
+      due =
+          std::max(due, world.now()) + (message.channel == Channel::ghosts
+                                            ? per_ghost
+                                            : 50us + per_ghost * padding_of(message) / ghost_bytes);
       world.at(due, [this, message] { world.deliver(message); });
       return false;
     };
@@ -205,6 +219,8 @@ class SmallWard {
   Errand errand{client, workload, {.token = "one", .job = workload.job}};
   NodeName patient;
   std::map<std::pair<NodeName, NodeName>, Duration> last_due;
+  std::int64_t ghost_bytes = 1;  ///< Of the last one, by which narrow links time a trial's load.
+  bool is_widened = false;       ///< Of the narrow links, only the patient's is left.
 };
 
 TEST(SlowLink, OfOneOfAJobsTwoNodesIsFound) {
@@ -240,6 +256,52 @@ TEST(SlowLink, OfTheNodeThatSendsTheMostIsFound) {
   ward.patient = ward.audit.placements().at(0).at(1);
   ward.delay_link([](const Message&) { return 15ms; });
   ward.expect_named_and_left("slow link");
+}
+
+TEST(SlowLink, OfTheNodeThatSendsTheMostIsFoundThoughItWasNeverQuicker) {
+  SmallWard ward(3, 8000, 30, 15ms);
+  ward.patient = ward.audit.placements().at(0).at(1);
+  ward.is_widened = true;
+  ward.expect_named_and_left("slow link");
+}
+
+TEST(SlowLink, BetweenTwoSoundMachinesIsLeft) {
+  for (const int blocks : {2, 4}) {
+    SmallWard ward(blocks, 4000, 60);
+    const std::vector<NodeName> first = ward.audit.placements().at(0);
+    ward.patient = first[0];
+    ward.delay_link([&](const Message& message) {
+      return message.from == first[1] || message.to == first[1] ? 50'000us : 100us;
+    });
+    const auto are_apart = [&] {
+      const std::vector<NodeName> nodes = ward.audit.placements().at(0);
+      return std::ranges::count(nodes, first[0]) + std::ranges::count(nodes, first[1]) == 1;
+    };
+    EXPECT_TRUE(
+        ward.world.run_until([&] { return !ward.audit.placements().empty() && are_apart(); }, 60s));
+  }
+}
+
+/// Other processes take so much of the core of a job's only node, and so much of each other's.
+void share_cores(SmallWard& ward, double of_patient, double of_others) {
+  for (SimNode& node : ward.cluster.nodes())
+    node.host.others_share = node.name() == ward.patient ? of_patient : of_others;
+  ward.world.host(ward.patient).slowness /= 1 - of_patient;
+}
+
+TEST(Starvation, OfHalfTheCoreOfAJobsOnlyNodeIsFound) {
+  SmallWard ward(1, 1000, 100);
+  share_cores(ward, 0.48, 0.05);
+  ward.expect_named_and_left("of its speed");
+}
+
+TEST(Starvation, OfHalfOfEveryCoreIsNobodysFault) {
+  SmallWard ward(1, 1000, 100);
+  share_cores(ward, 0.48, 0.48);
+  for (int look = 0; look < 60; ++look) {
+    ward.world.run_for(1s);
+    ASSERT_THAT(notes_of(ward.cluster), IsEmpty()) << look;
+  }
 }
 
 TEST(Starvation, OfAJobsOnlyNodeIsFound) {
