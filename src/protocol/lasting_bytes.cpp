@@ -30,8 +30,7 @@ std::uint64_t field_bytes(const model::Problem& problem) {
   return field;
 }
 
-std::uint64_t output_bytes(const Job& job) {
-  if (job.kind == JobKind::verify) return 0;
+std::uint64_t readout_bytes(const Job& job) {
   const model::Problem& problem = job.problem;
   const std::uint64_t field = field_bytes(problem);
   std::uint64_t readouts = model::further_fields(problem) * field + movie_bytes(job);
@@ -42,6 +41,13 @@ std::uint64_t output_bytes(const Job& job) {
     }
     if (beat.timed()) readouts += field;
   }
+  return readouts;
+}
+
+std::uint64_t output_bytes(const Job& job) {
+  if (job.kind == JobKind::verify) return 0;
+  const std::uint64_t field = field_bytes(job.problem);
+  const std::uint64_t readouts = readout_bytes(job);
   if (job.kind == JobKind::forward) return (job.samples.list.empty() ? 1 : 4) * readouts;
   const std::uint64_t wanted = gradient_fields(job);
   const std::uint64_t iterates = job.kind == JobKind::fit ? iterates_of(job.fit) : 0;
@@ -127,6 +133,11 @@ std::uint64_t movie_bytes(const Job& job) {
   const std::uint64_t beside_frames =
       job.resources.save_every == 0 ? 0 : 8 * equation_of(job.problem).info().states.size();
   return (frames + beside_frames) * field_bytes(job.problem);
+}
+
+std::uint64_t second_search_bytes(const Job& job) {
+  if (job.kind != JobKind::fit) return 0;
+  return std::min(readout_bytes(job), iterates_of(job.fit) * field_bytes(job.problem));
 }
 
 LastingBytes lasting_bytes(const Job& job) {

@@ -16,6 +16,8 @@ struct LastingBytes {
 };
 
 LastingBytes lasting_bytes(const Job& job);
+/// What a fit takes beyond its `outputs` while it searches again beside its first result.
+std::uint64_t second_search_bytes(const Job& job);
 /// Its frames, with room for the beat's own saves, which can't be given up for them. 0 without
 /// frames.
 std::uint64_t movie_bytes(const Job& job);

@@ -290,7 +290,8 @@ bool has_room_for_steps(JobTable& job_table, const LiveJob& live,
   const std::uint64_t result = live.demand.lasting.outputs;
   const std::uint64_t movie =
       live.job.kind == JobKind::fit ? 0 : std::min(movie_bytes(live.job), result);
-  const std::uint64_t steps = movie > 0 ? result - movie : bytes_of_one_step(live);
+  const std::uint64_t steps =
+      movie > 0 ? result - movie : std::max(bytes_of_one_step(live), second_search_bytes(live.job));
   const std::uint64_t margin = (result - movie + steps) / 8;
   const std::uint64_t own = still_to_write(live) + steps + margin;
   const std::uint64_t taken = room_on_disks(occupancy, When::now_for_saves, {live.id}).value_or(0) -

@@ -77,6 +77,10 @@ Routine FitLoop::take_up() {
 Routine FitLoop::save() {
   Runner& runner = fit_.runner;
   const Saving saving = phase_->saving();
+  // Disks that have no room for a step have none for a second search beside the first's result.
+  const bool searches_again = fit_.saved.ending && phase_->search() != nullptr;
+  if (runner.assignment.withholds_steps && (searches_again || saving == Saving::never))
+    co_return runner.saves.skip_keep();
   if (saving == Saving::never || (saving == Saving::if_idle && !runner.saves.kept())) co_return;
   co_await runner.await_kept();
   sweep::Names kept = fit_.saved.ending ? fit_.fitted_registers() : sweep::Names();
