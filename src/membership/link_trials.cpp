@@ -16,7 +16,11 @@ constexpr Duration between_a_nodes_trials = 5s;
 constexpr Duration verdicts_last = 30s;
 /// A job whose busiest node computes for more of the time is held back by no link.
 constexpr double unhindered = 0.7;
-constexpr double most_padding = 256 << 10;
+/// A load is what the suspect carries in this time, or a little if that is less. A link that
+/// carries more than the most is not loaded.
+constexpr Duration time_of_load = 4s;
+constexpr double least_load = 64 << 10;
+constexpr double most_load = 8 << 20;
 
 bool explains_delay(const control::Traffic& own, const control::Traffic& other) {
   constexpr double clearly = 1.25;
@@ -53,9 +57,8 @@ bool LinkTrials::is_its_own(const control::Probe& probe) {
 void LinkTrials::receive(const control::Probe& probe) {
   if (!trial_) return;
   if (std::optional<Load>& load = trial_->load; load && probe.stamp.time == load->began) {
-    const auto bytes = static_cast<double>(2 * trips_in_a_lap * probe.padding.size());
-    if (!load->bytes_per_second)
-      load->bytes_per_second = bytes / seconds(host_.now() - load->began);
+    std::optional<Duration>& lap = load->laps[{probe.route[0], probe.route[1]}];
+    if (!lap) lap = host_.now() - load->began;
     return;
   }
   const auto track = trial_->tracks.find({probe.route[0], probe.route[1]});
@@ -80,14 +83,11 @@ void LinkTrials::tick() {
     return !members_.answers(track.first.first) || !members_.answers(track.first.second);
   };
   if (std::ranges::any_of(trial_->tracks, has_lost_an_end)) return trial_.reset();
-  const Verdict of_suspect = judge(*trial_, trial_->suspect, trial_->fellow);
-  const Verdict of_fellow = judge(*trial_, trial_->fellow, trial_->suspect);
-  if (of_suspect == Verdict::awaited || of_fellow == Verdict::awaited) return;
-  if (of_fellow == Verdict::slow) {
-    failed_[trial_->fellow] = now;
-  } else if (of_suspect == Verdict::slow || is_slow_between(*trial_)) {
+  if (is_slower(*trial_, trial_->suspect, trial_->fellow) || is_slow_between(*trial_)) {
     failed_[trial_->suspect] = now;
-  } else if (run_laps(*trial_)) {
+  } else if (is_slower(*trial_, trial_->fellow, trial_->suspect)) {
+    failed_[trial_->fellow] = now;
+  } else if (goes_on(*trial_)) {
     return;
   }
   tried_[trial_->suspect] = now;
@@ -130,20 +130,19 @@ void LinkTrials::begin(const NodeName& suspect, const NodeName& accuser, const J
     std::ranges::stable_partition(others, [&](const auto& node) { return node == accuser; });
   std::ranges::stable_partition(others,
                                 [&](const auto& node) { return zone(node) == zone(suspect); });
-  Trial& trial = trial_.emplace(Trial{suspect, others[0]});
+  Trial& trial = trial_.emplace(Trial{suspect, others[0], others[0] == accuser});
   for (std::size_t witness = 1; witness < std::min<std::size_t>(3, others.size()); ++witness) {
-    trial.witnesses.push_back(others[witness]);
     for (const NodeName& end : {suspect, others[0]}) trial.tracks[{others[witness], end}] = {};
   }
-  if (trial.fellow == accuser) trial.tracks[{accuser, suspect}] = {};
 }
 
-void LinkTrials::send_lap(const NodeName& one, const NodeName& other, Bytes padding) {
+void LinkTrials::send_lap(const Ends& ends, Duration began, Bytes padding) {
+  const auto& [one, other] = ends;
   std::vector<NodeName> route{one};
   for (int trip = 0; trip < trips_in_a_lap; ++trip) route.insert(route.end(), {other, one});
   route.push_back(host_.name());
   send(host_, one,
-       control::Probe{{term_, host_.now()}, route, 0, std::move(padding), control::Traffic{}});
+       control::Probe{{term_, began}, route, 0, std::move(padding), control::Traffic{}});
 }
 
 /// Returns whether any lap is awaited.
@@ -156,7 +155,7 @@ bool LinkTrials::run_laps(Trial& trial) {
     if (is_under_way || track.size() == laps_in_a_trial) continue;
     const control::Stamp stamp{term_, host_.now()};
     track[stamp.time];
-    send_lap(ends.first, ends.second, {});
+    send_lap(ends, stamp.time, {});
     // The verdict may come before a slow lap ends.
     const std::vector<NodeName> route{ends.first, ends.second, host_.name()};
     send(host_, ends.first,
@@ -179,37 +178,60 @@ std::pair<Duration, Duration> LinkTrials::median_lap(const Track& track) const {
   return {least[laps_in_a_trial / 2], most[laps_in_a_trial / 2]};
 }
 
-bool LinkTrials::is_slower(const Track& track, const Track& other) const {
-  const Duration lap = median_lap(track).first;
-  return lap > trips_in_a_lap * quick_trip && lap / times_as_long > median_lap(other).second;
+bool LinkTrials::goes_on(Trial& trial) {
+  const bool needs_load = trial.load || (trial.traffic.size() == 2 &&
+                                         has_slower_laps(trial, trial.suspect, trial.fellow));
+  return (!needs_load && run_laps(trial)) || run_load(trial);
 }
 
-/// The load is what `node` carries in the time of the longest lap.
-LinkTrials::Verdict LinkTrials::judge(Trial& trial, const NodeName& node, const NodeName& other) {
-  const auto finds_it_slower = [&](const NodeName& witness) {
-    return is_slower(trial.tracks.at({witness, node}), trial.tracks.at({witness, other}));
-  };
-  if (trial.traffic.size() < 2 || !std::ranges::all_of(trial.witnesses, finds_it_slower))
-    return Verdict::none;
-  const control::Traffic& own = trial.traffic.at(node);
-  control::Traffic others = trial.traffic.at(other);
-  if (trial.load) others.most = std::max(others.most, trial.load->bytes_per_second.value_or(0));
-  if (!explains_delay(own, others)) return Verdict::slow;
+bool LinkTrials::run_load(Trial& trial) {
   if (!trial.load) {
-    const double bytes = own.now * seconds(longest_lap) / (2 * trips_in_a_lap);
-    const auto padding = static_cast<std::size_t>(std::min(bytes + 1, most_padding));
-    trial.load = {host_.now()};
-    send_lap(trial.witnesses.front(), other, Bytes::adopt(std::string(padding, '\0')));
+    if (trial.traffic.size() < 2) return false;
+    const double bytes =
+        std::max(trial.traffic.at(trial.suspect).now * seconds(time_of_load), least_load);
+    if (bytes > most_load) return false;
+    Load& load = trial.load.emplace(Load{host_.now(), bytes});
+    const NodeName& witness = trial.tracks.begin()->first.first;
+    for (const NodeName& end : {trial.suspect, trial.fellow}) load.laps[{witness, end}];
+    if (trial.fellow_complained) load.laps[{trial.fellow, trial.suspect}];
+    const std::string padding(static_cast<std::size_t>(bytes / (2 * trips_in_a_lap)), '\0');
+    for (const auto& [ends, took] : load.laps)
+      send_lap(ends, load.began, Bytes::adopt(std::string(padding)));
   }
-  const bool is_open =
-      !trial.load->bytes_per_second && host_.now() - trial.load->began < longest_lap;
-  return is_open ? Verdict::awaited : Verdict::none;
+  const auto is_under_way = [](const auto& lap) { return !lap.second; };
+  return std::ranges::any_of(trial.load->laps, is_under_way) &&
+         host_.now() - trial.load->began < 2 * time_of_load;
 }
 
+bool LinkTrials::is_slower(const Trial& trial, const NodeName& node, const NodeName& other) const {
+  if (trial.traffic.size() < 2) return false;
+  control::Traffic others = trial.traffic.at(other);
+  if (trial.load) {
+    for (const auto& [ends, took] : trial.load->laps) {
+      if (took && ends.second == other)
+        others.most = std::max(others.most, trial.load->bytes / seconds(*took));
+    }
+  }
+  return !explains_delay(trial.traffic.at(node), others) && has_slower_laps(trial, node, other);
+}
+
+bool LinkTrials::has_slower_laps(const Trial& trial, const NodeName& node,
+                                 const NodeName& other) const {
+  return std::ranges::all_of(trial.tracks, [&](const auto& track) {
+    const NodeName& witness = track.first.first;
+    const Duration lap = median_lap(trial.tracks.at({witness, node})).first;
+    return lap > trips_in_a_lap * quick_trip &&
+           lap / times_as_long > median_lap(trial.tracks.at({witness, other})).second;
+  });
+}
+
+/// A machine that stalls would hold up its lap with the witness too.
 bool LinkTrials::is_slow_between(const Trial& trial) const {
-  const auto direct = trial.tracks.find({trial.fellow, trial.suspect});
-  return direct != trial.tracks.end() && std::ranges::all_of(trial.tracks, [&](const auto& track) {
-           return track.first == direct->first || is_slower(direct->second, track.second);
+  if (!trial.load || !trial.fellow_complained) return false;
+  const Ends both{trial.fellow, trial.suspect};
+  const Duration between = trial.load->laps.at(both).value_or(host_.now() - trial.load->began);
+  return between > longest_lap && std::ranges::all_of(trial.load->laps, [&](const auto& lap) {
+           return lap.first == both || (lap.second && *lap.second < between / times_as_long);
          });
 }
 

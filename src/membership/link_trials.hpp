@@ -5,11 +5,12 @@
 // the suspect, and another between that witness and a fellow of the suspect's. The suspect's link
 // is slow if its laps mostly take many times as long, for each of two witnesses. Busy cores and a
 // slow network delay all laps alike. But laps also queue behind ghosts, so a link is not slow
-// beside one that carries less, unless that one has lately shown that it can carry more. If it has
-// not, it gets a lap of long probes to show that.
+// beside one that carries less, unless that one has lately shown that it can carry more.
 //
-// In every second trial the fellow is the node that complained, and laps also run between the two.
-// If only those are slow, so is a link between sound machines, and the suspect takes the blame.
+// If that settles nothing and the suspect carries little, a lap of long probes loads each track. It
+// shows whether the fellow's link can carry more. In every second trial the fellow is the node that
+// complained, and the way between the two is loaded too. If only that is slow, so is a link between
+// sound machines, and the suspect takes the blame.
 #pragma once
 
 #include <deque>
@@ -57,29 +58,31 @@ class LinkTrials {
     Duration trips{};  ///< All that were reported since the last choice.
     NodeName from;     ///< The last.
   };
-  /// A lap of long probes.
+  using Ends = std::pair<NodeName, NodeName>;
   struct Load {
     Duration began;
-    std::optional<double> bytes_per_second;  ///< Once it has ended.
+    double bytes;  ///< Of each lap.
+    std::map<Ends, std::optional<Duration>> laps;
   };
   struct Trial {
     NodeName suspect;
     NodeName fellow;
-    std::vector<NodeName> witnesses;
-    std::map<std::pair<NodeName, NodeName>, Track> tracks;  ///< By their two ends.
+    bool fellow_complained;
+    std::map<Ends, Track> tracks;  ///< By the witness, and the other end.
     std::map<NodeName, control::Traffic> traffic;
     std::optional<Load> load;
   };
-  enum class Verdict : std::uint8_t { none, awaited, slow };
   void choose_trial();
   void begin(const NodeName& suspect, const NodeName& accuser, const JobLoad& job);
-  void send_lap(const NodeName& one, const NodeName& other, Bytes padding);
+  void send_lap(const Ends& ends, Duration began, Bytes padding);
   bool run_laps(Trial& trial);
   /// The least and the most that the median of all its laps can come to.
   std::pair<Duration, Duration> median_lap(const Track& track) const;
-  bool is_slower(const Track& track, const Track& other) const;
-  /// Of `node`'s link, beside `other`'s. It may begin the trial's load.
-  Verdict judge(Trial& trial, const NodeName& node, const NodeName& other);
+  /// With its laps, and then its load. Each returns whether anything is awaited.
+  bool goes_on(Trial& trial);
+  bool run_load(Trial& trial);
+  bool is_slower(const Trial& trial, const NodeName& node, const NodeName& other) const;
+  bool has_slower_laps(const Trial& trial, const NodeName& node, const NodeName& other) const;
   bool is_slow_between(const Trial& trial) const;
 
   Host& host_;

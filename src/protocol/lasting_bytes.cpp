@@ -137,7 +137,12 @@ std::uint64_t movie_bytes(const Job& job) {
 
 std::uint64_t second_search_bytes(const Job& job) {
   if (job.kind != JobKind::fit) return 0;
-  return std::min(readout_bytes(job), iterates_of(job.fit) * field_bytes(job.problem));
+  const std::uint64_t field = field_bytes(job.problem);
+  if (!job.fit.coarse) return std::min(readout_bytes(job), iterates_of(job.fit) * field);
+  // Each beat's times and weights on the coarse grid, and the optimiser's memory there.
+  const Index& stride = job.fit.coarse->stride;
+  const std::uint64_t vectors = job.problem.beats.size() + fit::Curvature::most_pairs;
+  return field + 2 * vectors * field / (stride[0] * stride[1] * stride[2]);
 }
 
 LastingBytes lasting_bytes(const Job& job) {
