@@ -89,6 +89,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [One way to recover, and saves that hold the whole schedule](one-recovery.md)
 - [Only the lost blocks replay, and a stalled node races them](local-recovery.md)
 - [A new epoch is cheap once saves are close and the heir is ready](quick-epoch.md)
+- [Cheap failures: a quick restart, and a recovery that stayed dear](cheap-failures.md)
 - [After a crash in reverse, memory goes to the tape](recovery-schedule.md)
 - [Rolling everything back can stand still, and saves are what slows a weak network](fault-costs.md)
 - [Saves cost network bytes, and repeated deaths found three faults](fault-table.md)

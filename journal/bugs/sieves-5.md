@@ -2,7 +2,7 @@
 
 **Found** by a model working as a tester. `disks/coarse_fit_needs_its_result_twice` had shown it, until that case was given a strong stimulus: see [stages-4](stages-4.md).
 
-**How it showed.** Two disks had 21 MiB free. The only job, a coarse fit with a weak stimulus, was taken, and then waited for room in evaluation 5. It ends with 22 MiB, and 0.4.0 ended it with 21. It is open, and no fix has been tried.
+**How it showed.** Two disks had 21 MiB free. The only job, a coarse fit with a weak stimulus, was taken, and then waited for room in evaluation 5. It ends with 22 MiB, and 0.4.0 ended it with 21.
 
 **Cause.** Since [pulls-3](pulls-3.md), a second search saves its state beside the first one's result. `output_bytes` counts the larger of a fit's iterates and its maps, and not their sum. That fix stays, since it prevents a wrong answer.
 
@@ -12,4 +12,9 @@
 - Never saving the second search loses all of it at each fault.
 - Giving up its saves only on full disks would be right. But `SaveTracker` can't withdraw a `keep()`, and blocks would have to drop writes that are under way. That is no small change.
 
-**Test.** `disks/second_search_outgrows_the_disks`, which is expected to fail. So is the first case, whose text is restored. But the hang stops that at its assertion after 500 s, so pytest reports an error for it, and no expected failure.
+**Fix.** None of those. The leader already withholds a job's steps where the disks might not hold one beside its result. It now counts a second search as such a step, and a fit whose steps are withheld saves no search but its first. That is known as the epoch begins, so no write has to be withdrawn.
+Our first try only skipped the saves. It changed nothing, since those disks did have room for a step: the coarse grid's recordings, 3 MiB for 32 beats, are larger than one.
+
+**Cost.** On such disks a fault loses the whole second search.
+
+**Test.** `disks/second_search_outgrows_the_disks` and `disks/coarse_fit_needs_its_result_twice`, which both hold.

@@ -48,6 +48,7 @@ bool Repair::draining() const {
 
 void Repair::follow_ring() {
   const View& view = ring_.view();
+  without_full_disks_.reset();
   if (view.single_machine) has_seen_second_copies_ = false;
   leaves_one_machine_ =
       draining() && fewest_machines(view, made_with_one_machine_) < copies_needed(view);
@@ -245,6 +246,20 @@ void Repair::start(const PieceId& id, Need need) {
   });
 }
 
+/// Such a copy stays. If it were marked as leaving, the piece's other holders would make a fourth.
+bool Repair::stands_in_for_a_full_disk(const PieceId& id,
+                                       const std::vector<const Member*>& holders) {
+  const auto is_full = [](const Member* member) { return member->defect == Defect::Kind::disk; };
+  if (std::ranges::none_of(holders, is_full)) return false;
+  if (!without_full_disks_) {
+    const auto view = std::make_shared<View>(ring_.view());
+    for (Member& member : view->members) member.disk_fails |= is_full(&member);
+    without_full_disks_.emplace(view);
+  }
+  return std::ranges::count(without_full_disks_->holders(id, holders.size()), host_.name(),
+                            &Member::name) > 0;
+}
+
 void Repair::offer(const PieceId& id, Need need, const Done& done) {
   LocalCopies::Entry& entry = *local_.find(id);
   const auto holders = ring_.holders(id, copies_wanted(entry.worth));
@@ -253,7 +268,8 @@ void Repair::offer(const PieceId& id, Need need, const Done& done) {
   // A rescue makes one copy, and leaves the next to a task of its own.
   const bool partly = need == Need::rescue && holders.size() > 2;
   const bool surplus = enough && !partly && !keeps_all() &&
-                       std::ranges::find(holders, host_.name(), &Member::name) == holders.end();
+                       std::ranges::find(holders, host_.name(), &Member::name) == holders.end() &&
+                       !stands_in_for_a_full_disk(id, holders);
   const bool hands_on = leaves_one_machine_;
   entry.leaving = surplus;
   const auto ended = [=, this, changes = changes_](const Replicator::Result& result) {

@@ -75,6 +75,7 @@ class Repair {
 
   bool is_current() const;
   bool keeps_all() const;
+  bool stands_in_for_a_full_disk(const PieceId& id, const std::vector<const Member*>& holders);
   bool hurries(Need need) const;
   bool waits(Need need) const;
   void survey_within(Duration delay);
@@ -103,6 +104,7 @@ class Repair {
   Peers& peers_;
   Replicator& replicator_;
   const Ring& ring_;
+  std::optional<Ring> without_full_disks_;  ///< Of the same view, once it is needed.
   Callback changed_;
   Survey checkpoints_;
   Survey precious_;

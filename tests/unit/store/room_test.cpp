@@ -137,6 +137,24 @@ TEST(ThirdCopies, AreFoundBehindMoreFullDisksThanAWriteTries) {
     EXPECT_EQ(store->shortfall().pieces + store->shortfall().without_room, 0U) << name;
 }
 
+// Each holder is in place of a full disk, so all three doubt their copies at each survey.
+TEST(ThirdCopies, GetNoFourthAmongManyFullDisks) {
+  SmallDisks cluster("abcdefghijklmnopqrstuvwxyz", 1);
+  for (std::size_t place = 0; Member & member : cluster.view.members) {
+    const bool is_full = place++ % 4 != 0;
+    cluster.stores.at(member.name)->limit_to(is_full ? 0 : UINT64_MAX);
+    if (is_full) member.defect = Defect::Kind::disk;
+  }
+  cluster.announce("n0", Member::State::up);
+  for (const Member& member : cluster.view.members) cluster.write(2, member.name);
+  const auto has_a_fourth = [&](const PieceId& id) { return cluster.holders(id).size() > 3; };
+  for (int second = 0; second < 130; ++second) {
+    cluster.world.run_for(1s);
+    ASSERT_EQ(std::ranges::count_if(cluster.stored, has_a_fourth), 0) << second;
+  }
+  for (const PieceId& id : cluster.stored) EXPECT_EQ(cluster.holders(id).size(), 3U);
+}
+
 TEST(ThirdCopies, StayWhileTwoDisksHaveRoom) {
   SmallDisks cluster("abc", 1);
   for (const char* name : {"n1", "n2"}) cluster.stores.at(name)->limit_to(UINT64_MAX);
