@@ -179,28 +179,37 @@ std::pair<Duration, Duration> LinkTrials::median_lap(const Track& track) const {
 }
 
 bool LinkTrials::goes_on(Trial& trial) {
-  const bool needs_load = trial.load || (trial.traffic.size() == 2 &&
-                                         has_slower_laps(trial, trial.suspect, trial.fellow));
-  return (!needs_load && run_laps(trial)) || run_load(trial);
-}
-
-bool LinkTrials::run_load(Trial& trial) {
   if (!trial.load) {
-    if (trial.traffic.size() < 2) return false;
-    const double bytes =
-        std::max(trial.traffic.at(trial.suspect).now * seconds(time_of_load), least_load);
-    if (bytes > most_load) return false;
-    Load& load = trial.load.emplace(Load{host_.now(), bytes});
+    const bool is_suspect_slower =
+        trial.traffic.size() == 2 && has_slower_laps(trial, trial.suspect, trial.fellow);
+    if (!is_suspect_slower && run_laps(trial)) return true;
+    const auto is_quick = [this](const auto& track) {
+      return median_lap(track.second).second < trips_in_a_lap * quick_trip;
+    };
+    // A load on a link that is full would take the place of ghosts, and mislead the next trial.
     const NodeName& witness = trial.tracks.begin()->first.first;
-    for (const NodeName& end : {trial.suspect, trial.fellow}) load.laps[{witness, end}];
-    if (trial.fellow_complained) load.laps[{trial.fellow, trial.suspect}];
-    const std::string padding(static_cast<std::size_t>(bytes / (2 * trips_in_a_lap)), '\0');
-    for (const auto& [ends, took] : load.laps)
-      send_lap(ends, load.began, Bytes::adopt(std::string(padding)));
+    const Ends to_fellow{witness, trial.fellow};
+    if (is_suspect_slower) {
+      begin_load(trial, {to_fellow});
+    } else if (trial.fellow_complained && std::ranges::all_of(trial.tracks, is_quick)) {
+      begin_load(trial, {to_fellow, {witness, trial.suspect}, {trial.fellow, trial.suspect}});
+    }
   }
   const auto is_under_way = [](const auto& lap) { return !lap.second; };
-  return std::ranges::any_of(trial.load->laps, is_under_way) &&
+  return trial.load && std::ranges::any_of(trial.load->laps, is_under_way) &&
          host_.now() - trial.load->began < 2 * time_of_load;
+}
+
+void LinkTrials::begin_load(Trial& trial, const std::vector<Ends>& laps) {
+  const double bytes =
+      std::max(trial.traffic[trial.suspect].now * seconds(time_of_load), least_load);
+  if (bytes > most_load) return;
+  Load& load = trial.load.emplace(Load{host_.now(), bytes});
+  const auto padding = static_cast<std::size_t>(bytes / (2 * trips_in_a_lap));
+  for (const Ends& ends : laps) {
+    load.laps[ends] = std::nullopt;
+    send_lap(ends, load.began, Bytes::adopt(std::string(padding, '\0')));
+  }
 }
 
 bool LinkTrials::is_slower(const Trial& trial, const NodeName& node, const NodeName& other) const {
@@ -227,8 +236,8 @@ bool LinkTrials::has_slower_laps(const Trial& trial, const NodeName& node,
 
 /// A machine that stalls would hold up its lap with the witness too.
 bool LinkTrials::is_slow_between(const Trial& trial) const {
-  if (!trial.load || !trial.fellow_complained) return false;
   const Ends both{trial.fellow, trial.suspect};
+  if (!trial.load || !trial.load->laps.contains(both)) return false;
   const Duration between = trial.load->laps.at(both).value_or(host_.now() - trial.load->began);
   return between > longest_lap && std::ranges::all_of(trial.load->laps, [&](const auto& lap) {
            return lap.first == both || (lap.second && *lap.second < between / times_as_long);

@@ -7,7 +7,7 @@
 // slow network delay all laps alike. But laps also queue behind ghosts, so a link is not slow
 // beside one that carries less, unless that one has lately shown that it can carry more.
 //
-// If that settles nothing and the suspect carries little, a lap of long probes loads each track. It
+// If that settles nothing and the suspect carries little, a lap of long probes follows. It
 // shows whether the fellow's link can carry more. In every second trial the fellow is the node that
 // complained, and the way between the two is loaded too. If only that is slow, so is a link between
 // sound machines, and the suspect takes the blame.
@@ -78,9 +78,9 @@ class LinkTrials {
   bool run_laps(Trial& trial);
   /// The least and the most that the median of all its laps can come to.
   std::pair<Duration, Duration> median_lap(const Track& track) const;
-  /// With its laps, and then its load. Each returns whether anything is awaited.
+  /// With its laps, and then its load. Returns whether anything is awaited.
   bool goes_on(Trial& trial);
-  bool run_load(Trial& trial);
+  void begin_load(Trial& trial, const std::vector<Ends>& laps);
   bool is_slower(const Trial& trial, const NodeName& node, const NodeName& other) const;
   bool has_slower_laps(const Trial& trial, const NodeName& node, const NodeName& other) const;
   bool is_slow_between(const Trial& trial) const;
