@@ -1,6 +1,6 @@
 # Cheap failures: a quick restart, and a recovery that stayed dear
 
-All figures are from node processes on four cores of a 32-core host, whose load from other work was 12 to 50. So they are rough, and only the large ratios mean much.
+All figures are from node processes on four cores of a 32-core host, whose load from other work was 12 to 78. So they are rough, and only the large ratios mean much.
 
 ## A restart with 20,000 kept jobs
 After a power cut each keeper reads its records out of a dead etcd member, and one writes them all into a new generation. Here that was 52 MB in 80,000 keys, and took 16 to 24 s.
@@ -25,7 +25,12 @@ Jobs of over one core-second now leave half of the headroom, unless their least 
 
 | | small jobs | median | slowest 1% | worst | a busy user's median burst |
 |---|---|---|---|---|---|
-SMALL
+| before, seed 1 | 253 | 0.6 | 15.6 | 16.7 | 6.8 |
+| after | 345 | 0.16 | **0.4** | 1.0 | 8.0 |
+| before, seed 2, at a load of 55 to 78 | 235 | 0.7 | 22.3 | 23.0 | 27.9 |
+| after | 299 | 0.6 | **2.7** | 3.0 | 32.8 |
+
+So the target of 2 s was met in one run of two. The later build also has gRPC. Bursts took about a sixth longer, perhaps since more small jobs ran beside them, or for their 5% less memory.
 
 ## A recovery in reverse: the target of 3 s is missed
 Five nodes ran `bench/faults.py here --shape 256 256 64 --blocks 2 2 1 --steps 2000`, so each thread had a million cells, as on 16 real machines.
@@ -49,4 +54,7 @@ What is left is not overhead that a new epoch could skip:
 So a kill costs about 2 s plus the time since the last save, and a loss of power 2 s more. We changed none of it.
 
 ## Forty users under faults
-SOAK
+`tests/audit/forty_users.py --nodes 12 --memory 96MiB --pause 20` ran for 20 minutes, with 12 kills, 13 pauses and 22 cuts of 1 to 10 s. Every fourth hit the leader. All 4,214 jobs ended with their undisturbed digests, and in their queues' order.
+Of 3,822 small jobs the median took 0.4 s, the slowest 1% 2.1 s, and the worst 8.8. That build had none of the fixes of remnants-9 and remnants-12 in their final form.
+
+The simulator ran 580 pretended jobs on 1,000 nodes for 20 minutes, with 58 such faults (`FortyUsers.*` in `test_node`). All were released in order. No small job waited for its start, and no wide one for over 5.8 s. So that load never made a long queue; `ManyNodes.*` has one, with deaths alone.
