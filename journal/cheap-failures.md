@@ -29,8 +29,10 @@ Jobs of over one core-second now leave half of the headroom, unless their least 
 | after | 345 | 0.16 | **0.4** | 1.0 | 8.0 |
 | before, seed 2, at a load of 55 to 78 | 235 | 0.7 | 22.3 | 23.0 | 27.9 |
 | after | 299 | 0.6 | **2.7** | 3.0 | 32.8 |
+| before, seed 3, likewise | 189 | 1.1 | 21.2 | 22.0 | 23.7 |
+| after | 309 | 0.5 | **2.6** | 3.0 | 21.0 |
 
-So the target of 2 s was met in one run of two. The later build also has gRPC. Bursts took about a sixth longer, perhaps since more small jobs ran beside them, or for their 5% less memory.
+So the target of 2 s was met in one run of three, in which the host's load was 40. The later build also has gRPC. Bursts took 0.88 to 1.18 times as long.
 
 ## A recovery in reverse: the target of 3 s is missed
 Five nodes ran `bench/faults.py here --shape 256 256 64 --blocks 2 2 1 --steps 2000`, so each thread had a million cells, as on 16 real machines.
