@@ -65,6 +65,20 @@ std::pair<double, double> diffusivities_of(const CoarseHeart& heart) {
   return {sum / mass, quantile(values_of(heart.sample, along), 0.98)};
 }
 
+/// Sites are in the order of their starts. One that an earlier site is still pacing adds little to
+/// the map, but their amplitudes would add up, and a few of them make the step unstable.
+std::vector<TimedPoint> without_paced(const std::vector<TimedPoint>& sites, double radius) {
+  std::vector<TimedPoint> kept;
+  for (const TimedPoint& site : sites) {
+    const auto paces_it = [&](const TimedPoint& earlier) {
+      return site.time < earlier.time + found_duration &&
+             distance(site.position, earlier.position) < radius;
+    };
+    if (std::ranges::none_of(kept, paces_it)) kept.push_back(site);
+  }
+  return kept;
+}
+
 }  // namespace
 
 void SignalSites::place(std::size_t number, BeatCutter& cutter, const ForEachBlock& blocks,
@@ -147,6 +161,7 @@ void SignalSites::find(std::size_t number, const CoarseHeart& heart, const model
                 : std::floor(taken.sites.front().time + head_start - room_before_sites * longest);
   if (term.offset_rule == model::Term::Offset::given) term.offset = zero;
   for (Explanation& each : found) {
+    each.sites = without_paced(each.sites, radius);
     for (TimedPoint& site : each.sites) site.time = std::max(site.time + head_start - zero, 0.0);
     if (&each != &taken) rivals_[number].push_back(each.sites);
   }
