@@ -356,7 +356,7 @@ class Preparation {
     std::ranges::copy(file_.fit.notes, std::back_inserter(notes));
     if (file_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
     const std::set<SourcePlace> continued = settle_sources(file_, beats_, job_, notes);
-    if (signal_sites_) signal_sites_->settle(job_);
+    if (signal_sites_ && file_.fits()) signal_sites_->settle(job_);
     if (file_.kind == JobKind::fit) settle_coarse_grid(file_, shelf_, mask_, job_, notes);
     settle_samples(file_, job_, notes);
     if (job_.fit.sampling) {

@@ -1,8 +1,11 @@
 """A fit finds sites in signals, keeps them in a region, and gives each group of leads a gain."""
 
+from itertools import combinations
+
 import adhex
 import numpy as np
 import pytest
+from harness import adhex_json
 from lead_jobs import NAMES
 
 BODY = [[-40, 60, 5], [60, 60, 5], [20, -100, 0], [-5, 20, 20], [8, 22, 20], [18, 18, 20]]
@@ -88,6 +91,25 @@ def test_a_number_of_sites_and_a_clock_that_are_given_are_kept(run, truth):
     assert fit.info["beats"][0]["signal_offset"] == 0
     for one, (at, start) in zip(fit.sources(), SITES, strict=True):
         assert np.hypot(*(one["center"][:2] - np.array(at))) < 2 and abs(one["start"] - start) < 2
+
+
+@pytest.mark.parametrize("sites", ["find", 12])
+def test_no_site_starts_while_another_paces_it(run, sites):
+    """In so small a sheet, the search takes a wide stimulus for a pile, which can blow a run up."""
+    small = {"grid": {"shape": [24, 18, 1], "spacing": 0.5}, "tissue": {"sigma_l": 0.4}}
+    ecg = run(sheet(((2, 2), 3)).replace(**small)).signals()
+    job = sheet(observed_signals=ecg, sites=sites).replace(**small, fit={"iterations": 0})
+    found = run(job).sources()
+    assert sites in ("find", len(found))
+    for one, other in combinations(found, 2):
+        is_near = np.linalg.norm(np.subtract(one["center"], other["center"])) < one["radius"]
+        assert not is_near or abs(one["start"] - other["start"]) > 0.99 * one["duration"]
+
+
+def test_verify_finds_them_too(found, tmp_path):
+    found.save(tmp_path / "fit")
+    checks = adhex_json("verify", tmp_path / "fit" / "job.json", "--threads", 1)["checks"]
+    assert len(checks) > 5 and all(check["passed"] for check in checks)
 
 
 def test_a_given_site_moves_only_along_its_region(run):

@@ -80,8 +80,9 @@ void settle_time(const JobFile& file, double stable_step, double accurate_step,
   problem.dt = time.dt.value_or(
       time.steps ? duration / *time.steps : choose_step(time, problem, stable_step, accurate_step));
   if (!(problem.dt > 0 && problem.dt <= stable_step)) {
-    bad_input("time.dt = {} ms is unstable: at this spacing {} allow at most {} ms", problem.dt,
+    bad_input("time.dt = {} ms is unstable: at this spacing {}{} allow at most {} ms", problem.dt,
               file.kind == JobKind::fit ? "the fit's bounds" : "the model's parameters",
+              file.fit.settings.sampling ? " and fit.samples" : "",
               floor_to_digits(stable_step, 1000));
   }
   problem.steps = time.steps ? *time.steps : steps_in(duration, problem.dt);

@@ -442,7 +442,7 @@ void keep_charge(model::Stimulus& source, const Grid& grid) {
 bool has_sources_to_place(const JobFile& file, const BeatSpec& beat) {
   const bool moves = file.kind == JobKind::fit && (beat.observed || beat.electrodes) &&
                      !std::ranges::all_of(beat.stimuli, &StimulusSpec::pinned);
-  return moves || (beat.finds_sites && !(file.fits() && beat.has_only_signals()));
+  return moves || (beat.finds_sites && !beat.has_only_signals());
 }
 
 void place_sources(JobFile& file, std::size_t beat, std::vector<TimedPoint> points,

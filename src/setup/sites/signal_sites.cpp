@@ -65,16 +65,18 @@ std::pair<double, double> diffusivities_of(const CoarseHeart& heart) {
   return {sum / mass, quantile(values_of(heart.sample, along), 0.98)};
 }
 
-/// Sites are in the order of their starts. One that an earlier site is still pacing adds little to
-/// the map, but their amplitudes would add up, and a few of them make the step unstable.
-std::vector<TimedPoint> without_paced(const std::vector<TimedPoint>& sites, double radius) {
+/// A site that an earlier one is still pacing adds little to the map, but their amplitudes add up,
+/// and a few of them make the step unstable. It is left out, or waits if all must be kept.
+std::vector<TimedPoint> without_piles(const std::vector<TimedPoint>& sites, double radius,
+                                      bool keeps_all) {
   std::vector<TimedPoint> kept;
   for (const TimedPoint& site : sites) {
-    const auto paces_it = [&](const TimedPoint& earlier) {
-      return site.time < earlier.time + found_duration &&
-             distance(site.position, earlier.position) < radius;
-    };
-    if (std::ranges::none_of(kept, paces_it)) kept.push_back(site);
+    double start = site.time;
+    for (const TimedPoint& earlier : kept) {
+      if (distance(site.position, earlier.position) < radius)
+        start = std::max(start, earlier.time + found_duration);
+    }
+    if (keeps_all || start == site.time) kept.push_back({site.position, start});
   }
   return kept;
 }
@@ -85,7 +87,7 @@ void SignalSites::place(std::size_t number, BeatCutter& cutter, const ForEachBlo
                         Notes& notes) {
   BeatSpec& beat = file_.beats[number];
   const bool finds = beat.finds_sites && beat.has_only_signals();
-  if (!file_.fits() || !(finds || beat.site_region)) return;
+  if (!finds && !(file_.fits() && beat.site_region)) return;
   const Grid& grid = job_.problem.grid;
   if (std::ranges::count(grid.periodic, true) > 0)
     bad_input("{}: signals can't place sites on a periodic grid; give it stimuli", beat.key);
@@ -161,7 +163,7 @@ void SignalSites::find(std::size_t number, const CoarseHeart& heart, const model
                 : std::floor(taken.sites.front().time + head_start - room_before_sites * longest);
   if (term.offset_rule == model::Term::Offset::given) term.offset = zero;
   for (Explanation& each : found) {
-    each.sites = without_paced(each.sites, radius);
+    each.sites = without_piles(each.sites, radius, beat.sites.has_value());
     for (TimedPoint& site : each.sites) site.time = std::max(site.time + head_start - zero, 0.0);
     if (&each != &taken) rivals_[number].push_back(each.sites);
   }
