@@ -45,6 +45,10 @@ The weights on the first samples lost on 4 mm boxes (7.2 for 7.0), so their gain
 
 **The roofline.** A try moves about 1,500 nodes' weights in a histogram, which is six vector additions through memory for each, and is half of the search's time. Eight independent leads in one wider vector could be three times as quick. The search is a twentieth of a fit, so that was left.
 
+## Piles of sites
+In a sheet of 12 by 9 mm, the nodes are the cells, and the search made one wide stimulus out of up to eight sites. Their spheres overlapped, and their amplitudes of 3.2 added up. Of about 40 such fits, one was refused at its first guess, and one blew up after its search, where it was to draw samples.
+Now a site is left out if an earlier one is still pacing its centre, and both fits end. Nodes of human ventricles lie further apart than a site's radius, so little should change there; their figures were not taken again. A search may still move sites onto each other, but it steps back from a trial that blows up.
+
 ## Keeping sites on a surface
 The optimiser has only boxes for bounds. A projection would need an active set on a curved, ragged layer. Instead the source lies at the mean of the region's points near a free point, under a Gaussian. That map is smooth, its derivative is those points' covariance, and one rule serves a layer, a volume and their edges. It is not idempotent, so a fit that goes on from another begins a fraction of a mm from where that ended.
 
