@@ -109,7 +109,7 @@ def test_no_site_starts_while_another_paces_it(run, sites):
 def test_verify_finds_them_too(found, tmp_path):
     found.save(tmp_path / "fit")
     checks = adhex_json("verify", tmp_path / "fit" / "job.json", "--threads", 1)["checks"]
-    assert len(checks) > 5 and all(check["passed"] for check in checks)
+    assert "Taylor" in str(checks) and all(check["passed"] for check in checks)
 
 
 def test_a_given_site_moves_only_along_its_region(run):
