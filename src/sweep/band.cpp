@@ -123,9 +123,9 @@ void Band::decide(int step) {
   if (changes_at(step)) rule_.value().decide(period_of(step), departure());
 }
 
-void Band::finish() {
+void Band::finish(std::span<const model::Sample> samples) {
   if (mask_ == nullptr) return;
-  if (stepper_.has_grazed()) rule_.value().note_graze();
+  note(samples);
   rule_.value().finish(departure());
 }
 

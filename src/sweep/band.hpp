@@ -52,7 +52,7 @@ class Band {
   /// After a first sweep's exchange.
   void decide(int step);
   /// After its last round.
-  void finish();
+  void finish(std::span<const model::Sample> samples);
 
   /// Whether the rule's premises have held.
   bool holds() const { return mask_ == nullptr || rule_.value().holds(); }

@@ -315,7 +315,7 @@ Routine Passes::first_sweep(int first, int end) {
   }
   co_await movie_.flush();
   ends_.end_state();
-  if (end == problem_.rounds()) band_.finish();
+  if (end == problem_.rounds()) band_.finish(beat_.samples);
   // A map of crossings would hide it. A gradient shows it by itself, and a fit then steps back.
   blew_up_ = (!op_.reversed || op_.shown) && !snapshots_.state_is_finite();
   context_.timed(&Spent::computing, [&] { guard_.check(); });

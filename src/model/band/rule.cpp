@@ -157,13 +157,11 @@ struct BandRule::State {
   /// It stops growing where it no longer matters, whatever the blocks.
   void add_risk(Risk risk) { tiles.risk = std::min(tiles.risk + risk, certain_risk); }
 
-  /// Crossings of the last period don't count, since only a save notes them.
   void note(Index cell, int period) {
     TileRecord& tile = tiles[band::tile_of(cell)];
-    const bool counts = period < band::period_of(problem.steps - 1);
-    if (counts && is_past_horizon(tile, period)) holds = false;
+    if (is_past_horizon(tile, period)) holds = false;
     const int late = note_crossing(tile, cell, period);
-    if (!counts || late == 0 || !freezing.may_freeze_any()) return;
+    if (late == 0 || !freezing.may_freeze_any()) return;
     const bool is_slow = tile.timing.is_slow != 0;
     const Edges& edges = width.edges_at(period * band::period_steps);
     if (aims_at_equal_bits(period)) {

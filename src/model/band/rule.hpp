@@ -69,8 +69,8 @@ class BandRule {
   bool take(int period, const Box& tiles, std::span<const Signal> signals);
   /// Settles the owned tiles' state in the next period, and checks the rule's premises.
   void decide(int period, const Departure& departure);
-  /// After the last step: checks that no voltage is so near the threshold that the dense run's may
-  /// be on its other side. See kinks.hpp.
+  /// Once the last step's crossings are noted: checks that no voltage is so near the threshold that
+  /// the dense run's may be on its other side. See kinks.hpp.
   void finish(const Departure& departure);
   /// Whether the premises have held so far. If they fail in any block, the beat is run again
   /// densely.
