@@ -131,6 +131,7 @@ void Driver::begin(saves::CheckpointPlan planned) {
   const Job& job = assignment_.job;
   work_.emplace(assignment_, std::move(planned), started_);
   if (stops_fit_) work_->program.stop_fit();
+  if (!withholds_steps_) work_->program.allow_steps();
   pacer_.expect(work_->plan.save_seconds());
   double threads = 0;
   for (const Share& share : assignment_.shares) threads += share.threads;
@@ -542,6 +543,11 @@ void Driver::yield(const std::string& cause) {
 }
 
 /// No saves were fixed as the beat began. If its parts have drifted apart, it has to end first.
+void Driver::allow_steps() {
+  withholds_steps_ = false;
+  if (work_) work_->program.allow_steps();
+}
+
 void Driver::start_saving() {
   if (departure_) return;
   departure_.emplace("a second machine has joined, so it can save",

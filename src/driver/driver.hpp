@@ -23,7 +23,7 @@ class Driver {
   void rewrite_maps() { rewrites_maps_ = true; }
   void yield(const std::string& cause);
   void start_saving();
-  void allow_steps() { withholds_steps_ = false; }
+  void allow_steps();
   /// Has the workers stop. They keep their blocks for a while, in case a new epoch follows.
   void leave();
   TimelineCopy close_timeline() { return chronicle_.close(); }

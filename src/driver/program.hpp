@@ -20,6 +20,9 @@ class Program {
   void stop_fit() {
     if (fit_) fit_->stop();
   }
+  void allow_steps() {
+    if (fit_) fit_->allow_steps();
+  }
 
   /// In a beat its phase is `forward`, and its step the least that the blocks have reached: they
   /// know more. Once the beat has ended, it is the beat's last step.

@@ -236,6 +236,23 @@ TEST(Phases, TheChecksAreNotSavedOnDisksThatHaveNoRoomToSpare) {
   EXPECT_EQ(cramped.outcome.value().digest, roomy.outcome.value().digest);
 }
 
+TEST(Phases, LaterSearchesAreSavedOnceTheDisksHaveRoomAgain) {
+  Rig roomy(small_fit(3), 2);
+  roomy.run();
+  for (const bool finds_room : {false, true}) {
+    Rig rig(small_fit(3), 2);
+    rig.withholds_steps = true;
+    rig.assign();
+    rig.run([&] { return rig.standing().fit_phase == "trial of the stimuli"; });
+    if (finds_room) rig.allow_steps();
+    rig.run([&] { return rig.saved_fit().is_in<saves::FittingMember>(); });
+    EXPECT_EQ(rig.outcome.has_value(), !finds_room);
+    if (!rig.outcome) rig.assign();
+    rig.run();
+    EXPECT_EQ(rig.outcome.value().digest, roomy.outcome.value().digest);
+  }
+}
+
 TEST(Phases, EachShowsItsNameAndHasItsOwnShareOfTheProgress) {
   Rig rig(fit_with_rival_searches(), 2);
   std::vector<std::string> names;

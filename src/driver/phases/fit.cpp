@@ -25,7 +25,8 @@ Fit::Fit(Runner& of)
       problem(of.problem),
       settings(of.assignment.job.fit),
       saved(of.state.fit),
-      coarse(of) {}
+      coarse(of),
+      lacks_room(of.assignment.withholds_steps) {}
 
 Evaluator::Request Fit::trial(bool reverse) {
   Evaluator::Request request{std::exchange(ops, {}), reverse};

@@ -56,6 +56,7 @@ struct Fit {
   Ops ops;
   std::optional<saves::FitPhase> next;
   bool is_stopping = false;  ///< The user has asked for the result as it is.
+  bool lacks_room;           ///< Whether steps were still withheld when the present phase began.
 };
 
 void add_all(const fit::AnyOps& more, Ops& ops);

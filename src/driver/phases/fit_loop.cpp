@@ -46,6 +46,7 @@ Routine FitLoop::run() {
     if (fit_.next) {
       fit_.saved.phase = std::exchange(fit_.next, std::nullopt).value();
       fit_.runner.state.left_out = {};
+      if (has_found_room_) fit_.lacks_room = false;
       make();
       co_await fit_.substitute(phase_->stand_ins());
     }
@@ -79,7 +80,7 @@ Routine FitLoop::save() {
   const Saving saving = phase_->saving();
   // Disks that have no room for a step have none for a second search beside the first's result.
   const bool searches_again = fit_.saved.ending && phase_->search() != nullptr;
-  if (runner.assignment.withholds_steps && (searches_again || saving == Saving::never))
+  if (fit_.lacks_room && (searches_again || saving == Saving::never))
     co_return runner.saves.skip_keep();
   if (saving == Saving::never || (saving == Saving::if_idle && !runner.saves.kept())) co_return;
   co_await runner.await_kept();

@@ -13,6 +13,9 @@ class FitLoop {
   /// From the runner's state to its outcome.
   Routine run();
   void stop() { fit_.is_stopping = true; }
+  /// It saves all from its next phase on. Two searches give their registers the same names, so the
+  /// middle of one can't be saved after the end of another.
+  void allow_steps() { has_found_room_ = true; }
 
   /// The fit as it stands, for a save.
   Progress point() const;
@@ -34,6 +37,7 @@ class FitLoop {
 
   Fit fit_;
   PhasePointer phase_;
+  bool has_found_room_ = false;
 };
 
 }  // namespace adhex::driver

@@ -68,9 +68,7 @@ class FitPhase {
 
  protected:
   /// For a save that the fit can do without, and that might take the room of its result.
-  Saving if_room(Saving wanted) const {
-    return fit_.runner.assignment.withholds_steps ? Saving::never : wanted;
-  }
+  Saving if_room(Saving wanted) const { return fit_.lacks_room ? Saving::never : wanted; }
 
   Fit& fit_;
 };
