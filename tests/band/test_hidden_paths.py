@@ -67,3 +67,15 @@ def test_a_smooth_outline_and_an_ordinary_scar_need_no_rerun(key, tmp_path):
 def test_a_front_that_waits_for_a_few_ms_is_not_taken_to_have_the_dense_bits(seed, tmp_path):
     checks = command("verify", tmp_path, HiddenPath(seed, tmp_path).job)["checks"]
     assert {check["tolerance"] for check in checks if "dense" in check["name"]} == {1e-12}
+
+
+def test_nor_is_one_whose_only_late_crossing_comes_in_the_runs_last_step(tmp_path):
+    """The first cell beyond the strand's end waits for 12 ms."""
+    job = HiddenPath(28687, tmp_path).job
+    for name in "sigma_l.npy", "sigma_t.npy":
+        np.save(tmp_path / name, 1.169 * np.load(tmp_path / name))
+    before, beyond = Run(tmp_path, dense(job)).times[112:114, 0, 0]
+    assert beyond > before + 10
+    job["time"]["steps"] = int(beyond / job["time"]["dt"]) + 1
+    checks = command("verify", tmp_path, job)["checks"]
+    assert {check["tolerance"] for check in checks if "dense" in check["name"]} == {1e-12}
