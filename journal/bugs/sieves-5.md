@@ -15,6 +15,7 @@
 **Fix.** None of those. The leader already withholds a job's steps where the disks might not hold one beside its result. It now counts a second search as such a step, and a fit whose steps are withheld saves no search but its first. That is known as the epoch begins, so no write has to be withdrawn.
 Our first try only skipped the saves. It changed nothing, since those disks did have room for a step: the coarse grid's recordings, 3 MiB for 32 beats, are larger than one.
 
-**Cost.** On such disks a fault loses the whole second search.
+**Cost.** On such disks a fault loses the whole second search. At first that held for the rest of the epoch, even once there was room again and `status` no longer said so. A fit now saves all from its next phase on.
+It can't begin within a search, whose registers may have the names of the last one that was saved.
 
-**Test.** `disks/second_search_outgrows_the_disks` and `disks/coarse_fit_needs_its_result_twice`, which both hold.
+**Test.** `disks/second_search_outgrows_the_disks` and `disks/coarse_fit_needs_its_result_twice`, which both hold, and `Phases.LaterSearchesAreSavedOnceTheDisksHaveRoomAgain`.
