@@ -55,11 +55,14 @@ The generators of `tests/band` make hard jobs. Each ran with the core, without i
 | 8 times more room near a fit, and more for each beat | 100 | 61 | 0.07 | **4.7** | 1 |
 
 One more ratio of the last row was 8, but that error was 3e-14, in a gradient whose terms cancel, and probably rounding. Many of those 24 had residuals or beats that cancel, as an optimiser leaves them. So the core is wider until a beat is found to be far from a fit.
-The 4.7 is a front that nearly fails at a strand's end, and is still on time. Its estimate was 100 times the bound, so it ran again, but a milder one might have passed. With a mask, the largest term behind now counts 15 times more. That constant has had no new seeds.
+The 4.7 is a front that nearly fails at a strand's end, and is still on time. Its estimate was 100 times the bound, so it ran again, but a milder one might have passed. With a mask, the largest term behind now counts 15 times more. The second reader's seeds below are that constant's only new ones.
 
 **The same seed passed the check of equal bits, and had other bits.** No crossing seemed late. Its result was at 0.04 of its bound. It was the only one of 557 that passed.
 A second reader found why. One cell had other bits: the first beyond the strand, which waited for 12 ms and crossed in the run's last period. Those crossings did not count, since only a save would have noted them.
 So a crossing *was* late, and no constant was wrong. The last period now counts, for the risk, the far edges and the horizon alike. The gap was older than the core.
+
+That reader then ran 229 new seeds against their dense runs, with the last constants: strands scaled towards block, curved fibres, far residuals that cancel, a few electrodes, cotangents, and gradients by the fibres, `chi` or `cm` alone. 205 had a core, and 76 the far edges.
+The worst of the 186 that needed no rerun was at 0.06 of its bound. No error over 0.03 of the bound was more than 0.18 of the whole estimate. Two first tries were over the bound, and the estimate said so. All 132 that passed the check of equal bits had them, 31 with late crossings.
 
 ## A front that turns is no stall
 An ordinary slab with curved fibres failed [the check of equal bits](equal-bits.md#the-check), with a risk of 0.016. Some 30,000 of its crossings were late by up to 1.6 ms, and each counted the seven e-folds of a stall.
