@@ -222,12 +222,13 @@ void Peers::hear(const std::shared_ptr<End>& end, Link& link, bool speaks) {
 }
 
 /// Two nodes that have dialled each other at once both send on the link that the first by name
-/// dialled. On two links, each acknowledgement would be a packet of its own.
+/// dialled. On two links, each acknowledgement would be a packet of its own. No link is given
+/// up for silence within `patience_`, so a second one within that time replaces none.
 bool Peers::loses_tie(const End& end, const Peer& peer) const {
   const auto other = peer.end.lock();
   return other && !peer.link.expired() && other->dialled != end.dialled &&
          other->dialled == (name_ < end.node) && other->known_as == end.known_as &&
-         std::chrono::abs(other->opened - end.opened) < refusal_holds && !is_namesake(end);
+         std::chrono::abs(other->opened - end.opened) < patience_ && !is_namesake(end);
 }
 
 bool Peers::is_namesake(const End& end) const {
