@@ -77,7 +77,7 @@ void LiveJob::age(Duration now) {
   const std::size_t measured = run.active ? std::min(standing.busy.size(), run.shares.size()) : 0;
   for (std::size_t node = 0; node < measured; ++node)
     threads += 1.0 * standing.busy[node] * run.shares[node].threads;
-  if (run.seconds) held_up += passed * (1 - std::clamp(threads, least_own, 1.0));
+  if (run.seconds) own_seconds += passed * std::clamp(threads, least_own, 1.0);
   if (run.seconds) *run.seconds += passed;
   if (run.waited_for_holders) *run.waited_for_holders += passed;
   for (Interruption& interruption : run.interruptions) interruption.seconds_ago += passed;

@@ -154,7 +154,7 @@ class LiveJob {
 
   std::uint64_t job_fingerprint = 0;  ///< See base/fingerprint.hpp.
   Duration aged{};                    ///< The moment at which the times in `run` hold.
-  double held_up = 0;                 ///< The part of `run.seconds` in which it lacked threads.
+  double own_seconds = 0;             ///< Those that this leader has seen it compute.
   Duration saved_at{};                ///< Or placed, if that was later.
   Standing standing;                  ///< As its driver last told.
 

@@ -48,8 +48,7 @@ std::uint64_t room_for_all_checkpoints(const control::Demand& demand,
 }  // namespace
 
 bool is_small(const LiveJob& live) {
-  const double taken = live.run.seconds.value_or(0) - live.held_up;
-  return std::max(live.demand.core_seconds, taken) <= small_core_seconds;
+  return std::max(live.demand.core_seconds, live.own_seconds) <= small_core_seconds;
 }
 
 bool holds_nodes(const LiveJob& live) {

@@ -310,6 +310,13 @@ TEST(Sharing, ASmallJobStaysSmallWhileItLacksThreadsButNotForEver) {
   EXPECT_FALSE(is_small_after(6min, 0));
 }
 
+TEST(Sharing, ASmallJobStaysSmallUnderANewLeaderThatLearnsItsAge) {
+  placement::LiveJob live;
+  live.demand = placement::demand_of(small_job);
+  live.run.seconds = 100;
+  EXPECT_TRUE(placement::is_small(live));
+}
+
 TEST(Turns, AJobThatWaitsForAMachineWithItsInputGivesUpItsOwn) {
   const Job job = job_taking(100, {4, 1, 1});
   FakeCluster cluster({.nodes = 4, .memory = room_for(1.5, job)});
