@@ -51,6 +51,8 @@ def test_a_stored_archive_brings_its_jobs_back(archive: str, tmp_path: Path) -> 
     assert_same_result(tmp_path / "result-1", tmp_path / "gradient/new")
     adhex("run", tmp_path / "fit/job.toml", "--out", tmp_path / "fresh", "--threads", 1)
     assert_close_result(tmp_path / "result-2", tmp_path / "fit/new", 1e-9, tmp_path / "fresh")
+    resumed, fresh = (read_result(tmp_path / name)["verdict"] for name in ("fit/new", "fresh"))
+    assert resumed == fresh
 
 
 def test_the_first_defaults_give_a_stored_fit_again(stored: Path, tmp_path: Path) -> None:
