@@ -22,7 +22,10 @@ ADHEX_INLINE void prefetch(const void* array, std::ptrdiff_t bytes) {
 /// keeps up by itself, except in a sheet.
 template <Form form>
 ADHEX_INLINE void prefetch_soon(const void* array, std::ptrdiff_t bytes) {
-  if (one_loop || form == Form::sheet) prefetch(array, bytes);
+#ifndef SOON
+  if (one_loop || form == Form::sheet)
+#endif
+ prefetch(array, bytes);
 }
 
 /// Into the second level of the cache, for a later slice.
@@ -52,7 +55,8 @@ ADHEX_INLINE Progress fetching_ahead(const Arrays& arrays, const Slice& slice) {
     if (is_lean) add(tissue.along, 2);
     if (!tissue.layered && (is_lean || ahead.of_adjoint))
       add(tissue.fibres, fibre_fields(arrays.form));
-    if (!is_lean)
+    static const int alias = knob("ALIAS");
+    if (!is_lean && !alias)
       fetches.coefficients = arrays.coefficients + ahead.start * record_lines(arrays.form);
     if (ahead.taped == nullptr) add(arrays.state, states);
     fetches.taped_count = ahead.taped_fields;

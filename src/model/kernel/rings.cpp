@@ -83,6 +83,8 @@ void Rings::give_coefficients(Slice& slice) {
   const bool is_lean = arrays_.coefficients == nullptr;
   slice.coefficients = is_lean ? records(coefficients_, x)
                                : arrays_.coefficients + slice.start * record_lines(arrays_.form);
+  static const int alias = knob("ALIAS");
+  if (alias) slice.coefficients = arrays_.coefficients + rows_.start(8 + x % alias) * record_lines(arrays_.form);
   if (reach_.has_tangent) slice.coefficient_changes = records(changes_, x);
   if (!is_lean && !reach_.has_tangent) return;
   Held& held = held_coefficients_[x % held_coefficients_.size()];

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <cstdlib>
 
 #include "model/band/grazes.hpp"
 #include "model/kernel/line.hpp"
@@ -24,6 +25,7 @@ struct CellParameterArrays {
   double* sensitivity;  ///< Null unless it is differentiated.
 };
 
+inline int knob(const char* name) { const char* v = getenv(name); return v ? atoi(v) : 0; }
 struct Arrays;
 struct RingKernels;
 struct Slice;

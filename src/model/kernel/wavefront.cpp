@@ -23,6 +23,8 @@ constexpr std::ptrdiff_t least_strip_work = 1 << 17;
 /// In reverse the tape and the handed rows pass through the cache too, which tells where the second
 /// level is small, as before Zen 4. A lean block has no memory for larger rings.
 std::size_t cache_bytes(bool reverse, bool is_lean) {
+  static const int span = knob("SPAN");
+  if (span) return span << 10;
   if (!__builtin_cpu_is("amd")) return 1024 << 10;
   static const bool is_small = sysconf(_SC_LEVEL2_CACHE_SIZE) < 1024 << 10;
   return reverse && (is_small || is_lean) ? 1300 << 10 : 2048 << 10;
@@ -374,6 +376,8 @@ void Wavefront::pass_sums(Run& run, int n, int x) const {
 
 /// The n-th stage's share of the strip's lines in plane x. Beyond its end come the next strip's.
 Lookahead Wavefront::lookahead(const Run& run, int x, Range sharers, int n) const {
+  static const int off = knob("NOFETCH");
+  if (off) return {};
   Range rows = run.rows;
   const Range planes = run.piece.planes;
   const int end =
