@@ -28,9 +28,11 @@ bool has_faint_signals(const Problem& problem) {
     const double time = std::min(steps * problem.dt, band_of(problem).value().wait);
     return stimulus.amplitude * time >= least_share * voltage_range(problem);
   };
-  return problem.signals && std::ranges::any_of(problem.beats, [&](const Beat& beat) {
-           return std::ranges::none_of(beat.stimuli, is_strong);
-         });
+  const auto is_faint = [&](const Beat& beat) {
+    return std::ranges::none_of(beat.stimuli, is_strong);
+  };
+  return problem.signals &&
+         (problem.signals->has_flat_field || std::ranges::any_of(problem.beats, is_faint));
 }
 
 VoltageGrain voltage_grain(const Problem& problem, double factor) {

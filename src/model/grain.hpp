@@ -13,7 +13,7 @@ namespace adhex::model {
 /// Twice the way from the initial voltage to the threshold.
 double voltage_range(const Problem& problem);
 
-/// Whether a beat's voltages may stay so small that a grain would show in its signals. Such a
+/// Whether the voltages that a beat's signals see may be so small that a grain would show. Such a
 /// problem rounds nothing, and computes all cells.
 bool has_faint_signals(const Problem& problem);
 

@@ -247,8 +247,12 @@ class Preparation {
     if (is_heart_tissue() && examines_)
       heart_.emplace(file_, job_.problem, beats_, mask_, threads_);
     std::optional<LeadConstants> lead_fields;
-    if (leads_ && leads_->signals().lead_fields > 0)
-      given_leads_ = lead_fields.emplace(*leads_, blocks).hash_as_given(job_.problem);
+    if (leads_ && leads_->signals().lead_fields > 0) {
+      model::Problem& problem = job_.problem;
+      given_leads_ = lead_fields.emplace(*leads_, blocks).hash_as_given(problem);
+      problem.signals.value().has_flat_field =
+          (problem.sleeps || problem.kept_awake) && lead_fields->has_flat_field();
+    }
     for_each_block([&](const Block& block) {
       cut_and_survey(block);
       if (regions) regions->cut(block);

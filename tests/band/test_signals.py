@@ -69,6 +69,22 @@ def test_a_lead_field_may_see_nothing_but_the_fronts_far_tail(tmp_path):
     assert 0 < abs(run.arrays["signals_0"]).max() < 1e-6
 
 
+@pytest.mark.parametrize(("folds", "sleeps"), [(1, True), (6, True), (9, False)])
+def test_one_with_a_slope_everywhere_lets_tiles_sleep(folds, sleeps, tmp_path):
+    """The field is flattest where the front is. A torso's varies by a few e-folds over a heart."""
+    x, _, _ = np.indices((320, 16, 1))
+    np.save(tmp_path / "field.npy", np.exp(folds * x / 320))
+    np.save(tmp_path / "noise.npy", np.random.default_rng(0).normal(size=(1, 20)))
+    job = strip(time={"dt": 0.025, "steps": 2000, "trace_interval": 2.5})
+    job["signals"] = {"lead_fields": ["field.npy"]}
+    job["beat"] = [{"stimulus": job["beat"][0]["stimulus"], "signal_cotangent": "noise.npy"}]
+    job["differentiate"] = ["sigma_l"]
+    run, plain = assert_as_dense(tmp_path, job), Run(tmp_path, unrounded(tmp_path, job))
+    assert (run.share < 0.7) == sleeps
+    for name in "signals_0", "grad_sigma_l":
+        assert error(run.arrays[name], plain.arrays[name]) < 1e-12, name
+
+
 @pytest.mark.parametrize(("model", "seed"), SEEDS)
 def test_a_random_heart_has_its_dense_signals(model, seed, tmp_path):
     heart = Heart(seed, model, SIZE // (12 if model == "ten-tusscher" else 2), tmp_path)

@@ -34,8 +34,6 @@ bool may_sleep(const Problem& problem) {
   for (int axis = 0; axis < 3; ++axis) {
     if (problem.grid.periodic[axis] && !problem.grid.thin(axis)) return false;
   }
-  // A given lead field may see nothing but a front's far tail, which rounding and sleep cut off.
-  if (problem.signals && problem.signals->lead_fields > 0) return false;
   const auto needs_all_cells = [](const Beat& beat) {
     return beat.traced() || beat.repolarisation || beat.states;
   };

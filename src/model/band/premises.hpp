@@ -18,7 +18,7 @@ double upstroke_of(const Problem& problem);
 
 /// Whether the band has been shown to give a dense run's results for this grid, model and
 /// parameters. No beat may have receivers, and the blocks must suit the tiles too. With signals,
-/// tiles sleep only ahead of the front, and with given lead fields none does.
+/// tiles sleep only ahead of the front.
 bool may_sleep(const Problem& problem);
 
 }  // namespace adhex::model

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <ranges>
 
 #include "control/stored.hpp"
 
@@ -36,12 +37,18 @@ LeadConstants::LeadConstants(const LeadCutter& leads, const ForEachBlock& blocks
       std::map<std::size_t, Spread> ranges;
       for (std::size_t i = 0; i < values.size(); ++i) ranges[islands[i]].add(values[i]);
       const Hash content = content_hash(piece);
+      const LeadSlopes slopes(block.cells, values);
       const std::lock_guard lock(mutex);
+      slopes_[name].add(slopes);
       contents_[name][block.id] = content;
       for (const auto& [island, range] : ranges) ranges_[name][island].add(range);
     };
     leads.cut({block.id, block.cells, note});
   });
+}
+
+bool LeadConstants::has_flat_field() const {
+  return std::ranges::any_of(slopes_ | std::views::values, &LeadSlopes::is_flat_somewhere);
 }
 
 std::vector<std::size_t> LeadConstants::islands_of(const Cells& cells) const {

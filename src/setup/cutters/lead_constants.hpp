@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "setup/cutters/lead_slopes.hpp"
 #include "setup/cutters/leads.hpp"
 #include "setup/doubts/islands.hpp"
 
@@ -15,6 +16,8 @@ class LeadConstants {
   /// Reads the fields once. `leads` must outlive it.
   LeadConstants(const LeadCutter& leads, const ForEachBlock& blocks);
 
+  /// See Signals::has_flat_field.
+  bool has_flat_field() const;
   /// Cuts the fields, less their constants.
   void cut(const Block& block) const;
   /// Of the fields' pieces with their constants. See control::hash_of_lead_fields().
@@ -29,6 +32,7 @@ class LeadConstants {
   /// Of each field's values on each island.
   std::map<std::string, std::map<std::size_t, Spread>> ranges_;
   std::map<std::string, std::map<BlockId, Hash>> contents_;
+  std::map<std::string, LeadSlopes> slopes_;
 };
 
 }  // namespace adhex::setup
