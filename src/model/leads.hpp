@@ -31,8 +31,8 @@ struct Signals {
   double sigma_bath = 0.7;        ///< S/m
   double voltage_scale = 100;     ///< mV for each unit of the voltage.
   int stride = 1;  ///< The steps from one sample to the next. The first is at step 0.
-  /// Whether one of the lead fields is somewhere far flatter than elsewhere. It may then see nothing
-  /// but a front's far tail.
+  /// Whether one of the lead fields is somewhere far flatter than elsewhere. It may then see
+  /// nothing but a front's far tail.
   bool has_flat_field = false;
   ADHEX_FIELDS(positions, lead_fields, leads, electrode_radius, sigma_bath, voltage_scale, stride,
                has_flat_field)

@@ -38,7 +38,7 @@ constexpr double periods_to_wake = 1.5;
 /// The front edge's share of the drift. That edge costs more cells for each digit.
 constexpr double drift_ahead = 0.7;
 
-/// The share of a gradient that the front edge of a core is set to lose.
+/// The share of a gradient that the front edge of a core is set to lose, far from a fit.
 constexpr double usual_leak = 1.2e-14;
 
 /// Of a plateau's height, in an upstroke. On a flatter one the upstroke's own tail counts.
@@ -95,17 +95,17 @@ class SteadyFront {
             folds / rate_};
   }
 
-  /// All but its edge behind. The front edge loses this share of the adjoint in an upstroke.
-  Core core(double leak) const {
+  /// Of a core whose front edge loses this share of the adjoint in an upstroke.
+  double floor_of_core(double leak) const {
     constexpr double leak_at_full_height = 0.015;
     // A tile's voltage is looked at once a period, and so has passed the floor by half of one.
-    const double floor =
-        power_of(leak / leak_at_full_height, 1 / exponent_) * exp(-growth_ * period_ / 2);
-    // What a tile's adjoint gains in one period, it gains in each while the front draws near.
-    return {.floor = height_ * floor,
-            .weight_ahead = growth_,
-            .weight_behind = descent_ * height_ / period_,
-            .upstroke = upstroke_};
+    return height_ * power_of(leak / leak_at_full_height, 1 / exponent_) *
+           exp(-growth_ * period_ / 2);
+  }
+
+  /// What the adjoint of a tile behind it gains in one period, it gains in each that follows.
+  Core core(const Edges& usual, const Edges& far) const {
+    return {usual, far, growth_, descent_ * height_ / period_, upstroke_};
   }
 
  private:
@@ -280,19 +280,24 @@ std::optional<Core> core_for(const Problem& problem, const TissueSizes& tissue,
   constexpr double greatest_contrast = 300;
   constexpr double folds_in_even_tissue = 16;
   constexpr double folds_at_gaps = 18;  // A front may wait there for some ms, and be on time.
+  // An optimiser leaves residuals whose slopes cancel, so their gradient is this much smaller.
+  constexpr double room_near_a_fit = 8;
   const double contrast = contrast_of(tissue);
   // A source's slopes are not gauged against the conductivities'.
   if (!width.usual.is_wary || has_sources(problem) || !(contrast <= greatest_contrast))
     return std::nullopt;
   const std::optional<SteadyFront> front = steady_front(problem, cell_widths(problem, tissue));
   if (!front) return std::nullopt;
-  // A slope by a scar's conductivity is larger by the contrast, and so is its error.
-  Core core = front->core(usual_leak / contrast / run_in_upstrokes(problem));
   const double folds = is_even(problem, tissue) ? folds_in_even_tissue : folds_at_gaps;
-  core.behind = {.wait = (folds + log(contrast) / 2) * width.pace.fold_time,
-                 .lengths = 1 + log(contrast) / band_of(problem).value().lengths};
-  if (planted("core-is-narrow")) core.floor *= 1e6;
-  return core;
+  const auto edges = [&](double room) {
+    // A slope by a scar's conductivity is larger by the contrast, and beats' gradients may cancel.
+    room *= contrast * static_cast<double>(problem.beats.size());
+    if (planted("core-is-narrow")) room = 1e-6;
+    return Edges{.floor = front->floor_of_core(usual_leak / room / run_in_upstrokes(problem)),
+                 .wait = (folds + log(room) / 2) * width.pace.fold_time,
+                 .lengths = 1 + log(room) / band_of(problem).value().lengths};
+  };
+  return front->core(edges(room_near_a_fit), edges(1));
 }
 
 std::vector<int> looks_at_residuals(const Problem& problem, const BandWidth& width) {

@@ -27,11 +27,11 @@ double cells_of_a_face(const Grid& grid) {
 
 }  // namespace
 
-void enter_core(int period, const Core& core, const Calm& calm, const Departure& departure,
+void enter_core(int period, double floor, const Calm& calm, const Departure& departure,
                 const Cells& cells, TileTable& tiles) {
   const bool all_enter = calm.since_stimulus < periods_of_a_stimulus;
   const auto is_watched = [&](Index at) {
-    const bool is_under_floor = tiles[at].stirred == 0 && calm.floor <= core.floor;
+    const bool is_under_floor = tiles[at].stirred == 0 && calm.floor <= floor;
     return tiles.mask[at].awake(period) && tiles.core[at].wakes == band::never &&
            (all_enter || !is_under_floor);
   };
@@ -39,7 +39,7 @@ void enter_core(int period, const Core& core, const Calm& calm, const Departure&
     return departure(box.intersect(cells.owned()), calm.voltage);
   };
   const auto at_entry = [&](Index at) -> std::optional<double> {
-    if (!all_enter && of(band::cells_of(at)) <= core.floor) return std::nullopt;
+    if (!all_enter && of(band::cells_of(at)) <= floor) return std::nullopt;
     double sum = 0;
     octants.for_each([&](Index octant) { sum += of(cells_of(at, octant)); });
     return sum;

@@ -14,7 +14,7 @@
 namespace adhex::model {
 
 /// Puts owned tiles into the core, from this very period on.
-void enter_core(int period, const Core& core, const Calm& calm, const Departure& departure,
+void enter_core(int period, double floor, const Calm& calm, const Departure& departure,
                 const Cells& cells, TileTable& tiles);
 
 /// See BandRule::leak().

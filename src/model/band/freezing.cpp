@@ -168,7 +168,8 @@ bool Freezing::may_freeze(Index at, const TileRecord& tile, int gap, int period,
 
 bool Freezing::may_leave_core(const TileRecord& tile, int gap, int period) const {
   return width_.core && damping(tile) > 0 &&
-         is_screened(gap, time_between(tile.busy_until, period), width_.core->behind);
+         is_screened(gap, time_between(tile.busy_until, period),
+                     width_.core_at(period * band::period_steps));
 }
 
 /// Whether all its voltages are, and none has blown up.

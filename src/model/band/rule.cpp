@@ -309,7 +309,9 @@ void BandRule::observe(int period, const Departure& departure) {
   s.open();
   const Calm calm = s.calm(period);
   find_stirred(period, calm, departure, s.cells, s.tiles);
-  if (s.width.core) enter_core(period, *s.width.core, calm, departure, s.cells, s.tiles);
+  if (!s.width.core) return;
+  const double floor = s.width.core_at(period * band::period_steps).floor;
+  enter_core(period, floor, calm, departure, s.cells, s.tiles);
 }
 
 std::vector<Signal> BandRule::signals(int period, const Box& tiles) const {

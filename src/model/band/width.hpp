@@ -34,13 +34,14 @@ struct Pace {
 
 /// The part of a band that the reverse pass takes: see core.hpp.
 struct Core {
-  double floor = 0;  ///< A tile enters once one of its own voltages is over it.
-  Edges behind;
+  /// As those of the band, but a tile enters once one of its own voltages is over the floor.
+  Edges usual;
+  Edges far;
   /// On the adjoint at each edge, for the slope of the loss by the front's time that is lost there.
   double weight_ahead = 0;
   double weight_behind = 0;
   double upstroke = 0;
-  ADHEX_FIELDS(floor, behind, weight_ahead, weight_behind, upstroke)
+  ADHEX_FIELDS(usual, far, weight_ahead, weight_behind, upstroke)
 };
 
 /// By default it is the declared band.
@@ -79,6 +80,9 @@ struct BandWidth {
   }
   bool is_far_at(int step) const { return is_far && step >= far_step; }
   const Edges& edges_at(int step) const { return is_far_at(step) ? far : usual; }
+  const Edges& core_at(int step) const {
+    return is_far_at(step) ? core.value().far : core.value().usual;
+  }
 };
 
 }  // namespace adhex::model
