@@ -73,6 +73,7 @@ class AdvancedCells {
 
  private:
   static constexpr int states = Model::states.size();
+  static constexpr int parts = joint_parts<Model>;
 
   /// A whole line at once, so that it can bypass the cache.
   ADHEX_INLINE void record_voltage(const Line& line) {
@@ -85,26 +86,45 @@ class AdvancedCells {
   }
 
   ADHEX_INLINE void advance_line(const Line& line, std::uint8_t live, const N* inflows) {
-    for_each_part<Model>([&](int part) ADHEX_INLINE_LAMBDA {
-      const int lane = part * lane_count;
-      const std::ptrdiff_t at = std::ptrdiff_t{line.at.here} + lane;
-      const LaneMask lanes = lanes_of(live, part);
-      const N before = read(0, at);
-      switch_.settle(lanes, value_of(before), [&](auto... settled) ADHEX_INLINE_LAMBDA {
-        const N after = advance_part(at, lanes, before, inflows[part], double{settled}...);
-        if ((settled || ...)) return;  // It is already above the threshold.
-        const Lanes low = widen<Lanes>(arrays_.near.low);
-        // A switch that is off shows that `before` is lower.
-        const Lanes highest =
-            sizeof...(settled) > 0 ? value_of(after) : larger(value_of(before), value_of(after));
-        if (all_below(lanes, highest, low)) [[likely]]
-          return;
-        const LaneMask under = lanes & below(value_of(before), widen<Lanes>(arrays_.near.high));
-        const unsigned found = reaching(under, value_of(after), widen<Lanes>(arrays_.threshold)) |
-                               reaching(under, value_of(before), low);
-        crossings_ = append_crossings(crossings_, found, line.place + lane, before, after);
+    for (int first = 0; first < line_parts; first += parts) {
+      const auto at = [&](int part) {
+        return std::ptrdiff_t{line.at.here} + (first + part) * lane_count;
+      };
+      LaneMask lanes[parts];
+      N before[parts];
+      Lanes voltages[parts];
+      unroll<parts>([&](int part) ADHEX_INLINE_LAMBDA {
+        lanes[part] = lanes_of(live, first + part);
+        before[part] = read(0, at(part));
+        voltages[part] = value_of(before[part]);
       });
-    });
+      switch_.settle(lanes, voltages, [&](auto... settled) ADHEX_INLINE_LAMBDA {
+        N after[parts];
+        Lanes highest[parts];
+        unroll<parts>([&](int part) ADHEX_INLINE_LAMBDA {
+          after[part] = advance_part(at(part), lanes[part], before[part], inflows[first + part],
+                                     double{settled}...);
+          highest[part] = value_of(after[part]);
+          // A switch that is off shows that `before` is lower.
+          if (sizeof...(settled) == 0) highest[part] = larger(voltages[part], highest[part]);
+        });
+        if ((settled || ...)) return;  // It is already above the threshold.
+        if (surely_below(lanes, highest, arrays_.near.low)) [[likely]]
+          return;
+        unroll<parts>([&](int part) ADHEX_INLINE_LAMBDA {
+          note_crossings(line.place + (first + part) * lane_count, lanes[part], before[part],
+                         after[part]);
+        });
+      });
+    }
+  }
+
+  ADHEX_INLINE void note_crossings(std::uint32_t place, LaneMask lanes, const N& before,
+                                   const N& after) {
+    const LaneMask under = lanes & below(value_of(before), widen<Lanes>(arrays_.near.high));
+    const unsigned found = reaching(under, value_of(after), widen<Lanes>(arrays_.threshold)) |
+                           reaching(under, value_of(before), widen<Lanes>(arrays_.near.low));
+    crossings_ = append_crossings(crossings_, found, place, before, after);
   }
 
   ADHEX_INLINE double* changes(int field) const {

@@ -63,15 +63,14 @@ class States {
   std::ptrdiff_t stride_;
 };
 
-/// Parts that share their code are slower, so only a large model's do.
+/// The parts of a line that are stepped together. Parts that share their code are slower, so only a
+/// large model's do.
 template <class Model>
-ADHEX_INLINE void for_each_part(const auto& visit) {
-  if constexpr (is_small<Model>) {
-    unroll<line_parts>(visit);
-  } else {
-    for (int part = 0; part < line_parts; ++part) visit(part);
-  }
-}
+inline constexpr int joint_parts = is_small<Model> ? line_parts : 1;
+
+/// Something of each of them. A std::array would drop a vector's attributes.
+template <class T, std::size_t parts>
+using Parts = T[parts];
 
 }  // namespace ADHEX_VECTORS_NAME
 }  // namespace adhex::model

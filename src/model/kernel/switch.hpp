@@ -7,6 +7,18 @@
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
+/// If it is true, the values are below the level in all these lanes. Several vectors are quicker to
+/// test without their masks.
+template <std::size_t parts>
+ADHEX_INLINE bool surely_below(const Parts<LaneMask, parts>& lanes, const Parts<Lanes, parts>& values,
+                               double level) {
+  if (parts == 1) return all_below(lanes[0], values[0], widen<Lanes>(level));
+  if constexpr (parts == 2) return all_below(larger(values[0], values[1]), level);
+  bool all = true;
+  unroll<parts>([&](int part) ADHEX_INLINE_LAMBDA { all = all && all_below(values[part], level); });
+  return all;
+}
+
 template <class Model, class Parameters>
 class Switch {
  public:
@@ -25,13 +37,20 @@ class Switch {
   }
 
   /// Calls step(Constant<0>) if it is off in all the lanes, step(Constant<1>) if it is on in all,
-  /// and otherwise step().
-  ADHEX_INLINE auto settle(LaneMask lanes, Lanes voltage, const auto& step) const {
+  /// and otherwise step(). That has the same bits, so it may also be called in the first case.
+  template <std::size_t parts>
+  ADHEX_INLINE void settle(const Parts<LaneMask, parts>& lanes, const Parts<Lanes, parts>& voltage,
+                           const auto& step) const {
     if constexpr (may_settle) {
-      if (all_below(lanes, voltage, widen<Lanes>(off_below_))) return step(Constant<0>{});
-      if (all_below(lanes, widen<Lanes>(on_above_), voltage)) return step(Constant<1>{});
+      if (surely_below(lanes, voltage, off_below_)) [[likely]]
+        return step(Constant<0>{});
+      bool on = true;
+      unroll<parts>([&](int part) ADHEX_INLINE_LAMBDA {
+        on = on && all_below(lanes[part], widen<Lanes>(on_above_), voltage[part]);
+      });
+      if (on) return step(Constant<1>{});
     }
-    return step();
+    step();
   }
 
  private:
