@@ -1,5 +1,6 @@
 // Only a wavefront's first step meets memory that is not in the cache. Left alone it would wait
 // while the other steps leave the memory idle, so each step fetches a share of the next plane.
+// Nothing is fetched sooner than that, since a busy cache would drop it before its use.
 #pragma once
 
 #include "model/kernel/source.hpp"
@@ -44,26 +45,25 @@ ADHEX_INLINE Progress fetching_ahead(const Arrays& arrays, const Slice& slice) {
     for (int field = 0; field < fields; ++field)
       fetches.arrays[fetches.count++] = first + ahead.start + field * arrays.stride;
   };
+  const bool is_lean = arrays.coefficients == nullptr;
+  if (ahead.of_tissue && is_lean) {
+    add(arrays.tissue.along, 2);
+    if (!arrays.tissue.layered) add(arrays.tissue.fibres, fibre_fields(arrays.form));
+  }
+  const double* const vector = ahead.of_adjoint         ? arrays.adjoint
+                               : ahead.taped == nullptr ? arrays.state
+                                                        : nullptr;
+  if (vector != nullptr) add(vector, 1);
+  fetches.coupled = fetches.count;
   // A large model fetches its gates in its own loop, which has the time to wait.
-  const int states = arrays.states <= small_model_states ? arrays.states : 1;
-  const TissueArrays& tissue = arrays.tissue;
-  if (ahead.of_tissue) {
-    const bool is_lean = arrays.coefficients == nullptr;
-    if (is_lean) add(tissue.along, 2);
-    if (!tissue.layered && (is_lean || ahead.of_adjoint))
-      add(tissue.fibres, fibre_fields(arrays.form));
-    if (!is_lean)
-      fetches.coefficients = arrays.coefficients + ahead.start * record_lines(arrays.form);
-    if (ahead.taped == nullptr) add(arrays.state, states);
-    fetches.taped_count = ahead.taped_fields;
-    fetches.taped = ahead.taped;
-    fetches.taped_stride = ahead.taped_stride;
-  }
-  if (ahead.of_adjoint) {
-    add(arrays.adjoint, states);
-    add(tissue.sums, arrays.sum_fields());
-  }
-  if (fetches.count % 2 == 1) fetches.arrays[fetches.count] = fetches.arrays[0];
+  if (vector != nullptr && arrays.states <= small_model_states)
+    add(vector + arrays.stride, arrays.states - 1);
+  if (!ahead.of_tissue) return progress;
+  if (!is_lean)
+    fetches.coefficients = arrays.coefficients + ahead.start * record_lines(arrays.form);
+  fetches.taped_count = ahead.taped_fields;
+  fetches.taped = ahead.taped;
+  fetches.taped_stride = ahead.taped_stride;
   return progress;
 }
 
@@ -90,11 +90,11 @@ class Prefetcher {
  private:
   template <Form form>
   ADHEX_INLINE static void fetch(Fetches& left) {
-    const std::ptrdiff_t here = left.next++->at.here;
-    for (int i = 0; i < left.count; i += 2) {
-      prefetch_later(left.arrays[i], here);
-      prefetch_later(left.arrays[i + 1], here);
-    }
+    prefetch(left.next, lines_ahead * sizeof(Line));
+    const Corners& at = left.next++->at;
+    const std::ptrdiff_t here = at.here;
+    for (int i = 0; i < left.count; ++i)
+      prefetch_later(left.arrays[i], i < left.coupled ? at.next_x : here);
     if (left.coefficients != nullptr) {
       const double* const record = held(left.coefficients + here * record_lines(form));
       unroll<record_lines(form)>(

@@ -181,7 +181,7 @@ template <Form form, bool tensors>
   const double* record = slice.sums + std::ptrdiff_t{slice.visited.begin} * size * line_width;
   for (const Line& listed : slice.lines_in(slice.visited)) {
     const Line line = listed;
-    const Line& later = (&listed)[lines_ahead / 2];
+    const Line& later = (&listed)[lines_ahead];
     if (!tensors && !layered) fibres.fetch(later.at.next_x);
     for (const std::ptrdiff_t field : {0, 1})
       prefetch(next.first + field * next.stride + later.at.next_x, 0);

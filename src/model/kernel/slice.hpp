@@ -36,11 +36,12 @@ struct Fetches {
   int wait = 1;  ///< The lines to compute until the next is fetched.
   int pace = 1;
   int count = 0;        ///< Of the arrays.
+  int coupled = 0;      ///< The first so many are fetched one plane further on.
   int taped_count = 0;  ///< Of the states on the tape.
   const double* taped = nullptr;
   std::ptrdiff_t taped_stride = 0;
   const double* coefficients = nullptr;
-  const double* arrays[14];  ///< Where each has the plane.
+  const double* arrays[12];  ///< Where each has the plane.
 };
 
 /// What a slice's batches of lines leave for the next ones.
@@ -114,16 +115,17 @@ struct Range {
   bool contains(int i) const { return static_cast<unsigned>(i - begin) < 0U + (end - begin); }
 };
 
-/// A share of the plane that the wavefront will reach next, to be fetched from memory meanwhile.
+/// A share of the plane that the wavefront will reach next, to be fetched from memory meanwhile. Of
+/// what that plane's elements read at their corners, it is the plane after it that is new.
 struct Lookahead {
   const Line* lines = nullptr;
   Range share;
   std::ptrdiff_t start = 0;       ///< Of that plane, in a field.
-  const double* taped = nullptr;  ///< In reverse, the share's first line on the tape.
+  const double* taped = nullptr;  ///< In reverse, the tape's first line to fetch.
   std::ptrdiff_t taped_stride = 0;
   int taped_fields = 0;
-  bool of_tissue = true;    ///< Whether to fetch the tissue, and the state or the tape,
-  bool of_adjoint = false;  ///< and the adjoint and the sums.
+  bool of_tissue = true;  ///< Whether to fetch the tissue, and the state or the tape.
+  bool of_adjoint = false;
 };
 
 /// Where a plane has its states, in the block or in a ring.

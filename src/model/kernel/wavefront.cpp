@@ -23,6 +23,8 @@ constexpr std::ptrdiff_t least_strip_work = 1 << 17;
 /// In reverse the tape and the handed rows pass through the cache too, which tells where the second
 /// level is small, as before Zen 4. A lean block has no memory for larger rings.
 std::size_t cache_bytes(bool reverse, bool is_lean) {
+  static const char* span = getenv("SPAN");  // TEMP
+  if (span) return atoi(span) << 10;  // TEMP
   if (!__builtin_cpu_is("amd")) return 1024 << 10;
   static const bool is_small = sysconf(_SC_LEVEL2_CACHE_SIZE) < 1024 << 10;
   return reverse && (is_small || is_lean) ? 1300 << 10 : 2048 << 10;
@@ -193,7 +195,7 @@ void Wavefront::replay_front(Run& run, int front, const Visit& visit) const {
     slice.live.begin =
         only_carries ? slice.live.end : std::clamp(first, slice.live.begin, slice.live.end);
     slice.parities = &unchecked;
-    slice.lookahead = lookahead(run, plane(0) + 2, rows_.thin(0) ? Range{0, replays()} : busy, n);
+    slice.lookahead = lookahead(run, plane(0) + 1, rows_.thin(0) ? Range{0, replays()} : busy, n);
     slice.lookahead.of_adjoint = false;
     run.rings.give_coefficients(slice);
     run.rings.make_room(n + 1, x);
@@ -211,7 +213,7 @@ void Wavefront::visit_front(Run& run, int front, const Visit& visit) const {
   for (int n = busy.begin; n < busy.end; ++n) {
     const int x = front - n;
     Lookahead ahead =
-        lookahead(run, front - busy.begin + 2, rows_.thin(0) ? Range{0, stages()} : busy, n);
+        lookahead(run, front - busy.begin + 1, rows_.thin(0) ? Range{0, stages()} : busy, n);
     ahead.of_tissue = replays() == 0;
     const bool visited = visit_stage(run, n, x, ahead, visit);
     if (!visited && begins_sums(run, n))
@@ -289,28 +291,23 @@ double* Wavefront::handed(const Run& run, int n, int x) const {
 void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) const {
   const RingKernels& kernels = *arrays_.rings;
   const Box& box = stages_[n].visited;
-  const std::vector<int>& starts = awake_.list(slice.x).rows;
+  const List& list = awake_.list(slice.x);
   const auto joined_at = [&](int y) {
-    return y > box.lo[1] && y < box.hi[1] && starts[y - 1] < starts[y] && starts[y] < starts[y + 1];
+    return y > box.lo[1] && y < box.hi[1] && list.rows[y - 1] < list.rows[y] &&
+           list.rows[y] < list.rows[y + 1];
   };
-  const bool takes = joined_at(slice.rows.begin);
-  const bool leaves = joined_at(slice.rows.end);
   const bool contracts = reverses() && n + 1 == stages() && slice.portion != Portion::elements;
-  if (takes || leaves) {
-    double* const own = handed(run, n, slice.x);
-    slice.y_carries = own;
-    // The next slice's carries follow, and have left the cache since the strip before wrote them.
-    for (std::size_t i = handed_size(); i < 2 * handed_size(); i += line_width)
-      __builtin_prefetch(own + i, 0, 2);
-  }
-  const std::span y_carries(static_cast<double*>(slice.y_carries),
-                            contracts ? handed_size() : y_carries_size());
-  if (takes) {
-    plant_flip("flip-between-strips", y_carries);
-    kernels.note(y_carries, run.carried);
-  } else {
-    std::ranges::fill(y_carries, 0);
-  }
+  const auto hand = [&](int y, bool takes) {
+    if (!joined_at(y)) return;
+    const std::span<const Line> row = list.in(list.lines_of({y - 1, y}));
+    double* const waiting = handed(run, n, slice.x);
+    hand_carries(run, row, {run.y_carries, waiting}, 4 * numbers(), takes);
+    if (!contracts) return;
+    hand_carries(run, row, {run.y_carries + y_carries_size(), waiting + y_carries_size()},
+                 record_lines(arrays_.form), takes);
+  };
+  std::fill_n(run.y_carries, contracts ? handed_size() : y_carries_size(), 0);
+  hand(slice.rows.begin, true);
   std::span<double> from_above;
   if (slice.portion != Portion::whole) {
     const std::ptrdiff_t end = reverses() ? slice.visited.end : slice.live.end;
@@ -321,11 +318,30 @@ void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) c
   visit(slice);
   if (contracts) {
     kernels.contract(arrays_, slice, seams_.cell_sums(run.piece, slice.x),
-                     y_carries.data() + y_carries_size());
+                     run.y_carries + y_carries_size());
   }
   if (reverses() && slice.portion != Portion::elements) run.rings.retire(stages() - 1 - n, slice);
   if (!from_above.empty()) kernels.note(from_above, run.carried);
-  if (leaves) kernels.note(y_carries, run.carried);
+  hand(slice.rows.end, false);
+}
+
+/// Only the lines of the `row` below a cut have carries other than zero, so only theirs wait for the
+/// next strip, packed. Each has so many `fields`.
+void Wavefront::hand_carries(Run& run, std::span<const Line> row, Handover places,
+                             std::size_t fields, bool takes) const {
+  const std::size_t size = fields * line_width;
+  const std::span waiting(places.waiting, row.size() * size);
+  if (takes) plant_flip("flip-between-strips", waiting);
+  double* next = waiting.data();
+  for (const Line& line : row) {
+    double* const own = places.own + line.z * fields;
+    std::memcpy(takes ? own : next, takes ? next : own, size * sizeof(double));
+    next += size;
+  }
+  arrays_.rings->note(waiting, run.carried);
+  // The next slice's follow, and have left the cache since the strip before wrote them.
+  for (std::size_t i = 0; i < waiting.size(); i += line_width)
+    __builtin_prefetch(waiting.data() + handed_size() + i, 0, 2);
 }
 
 /// `last` is a slab's last plane. Only where that has lines can a carry be other than zero. The
@@ -377,21 +393,23 @@ Lookahead Wavefront::lookahead(const Run& run, int x, Range sharers, int n) cons
   Range rows = run.rows;
   const Range planes = run.piece.planes;
   const int end =
-      std::min(std::max(planes.end + replays(), run.piece.planes_at(stages() - 1).end) + 1,
+      std::min(std::max(planes.end + replays(), run.piece.planes_at(stages() - 1).end),
                awake_.planes().end);
+  int taped_x = std::min(x + 1, awake_.planes().end - 1);
   if (x >= end) {
     if (run.next == nullptr) return {};
-    x = std::min(planes.begin + (x - end) % 2, end - 1);
+    taped_x = x = std::min(planes.begin + (x - end) % 2, end - 1);
     rows = run.next->rows;
   }
-  const List& list = awake_.list(std::max(x, 0));
-  const Range all = list.lines_of({rows.begin - (stages() - 1), rows.end + replays() + 1});
-  const auto first = [&](int sharer) {
+  const auto first = [&](int plane, int sharer) {
+    const Range all = awake_.list(std::max(plane, 0))
+                          .lines_of({rows.begin - (stages() - 1), rows.end + replays() + 1});
     return all.begin + all.size() * (sharer - sharers.begin) / sharers.size();
   };
-  const TapedLines taped = reverses() ? tape_.at(awake_, x, first(n)) : TapedLines{};
+  const List& list = awake_.list(std::max(x, 0));
+  const TapedLines taped = reverses() ? tape_.at(awake_, taped_x, first(taped_x, n)) : TapedLines{};
   return {.lines = list.lines.data(),
-          .share = {first(n), first(n + 1)},
+          .share = {first(x, n), first(x, n + 1)},
           .start = rows_.start(x),
           .taped = taped.first,
           .taped_stride = taped.stride,

@@ -60,6 +60,12 @@ class Wavefront {
     SpreadParity carried;  ///< Of all carries that it has left or taken.
   };
 
+  /// Where a slice works on its carries along y, and where they wait between two strips.
+  struct Handover {
+    double* own;
+    double* waiting;
+  };
+
   bool reverses() const { return pass_ == Pass::reverse; }
   int stages() const { return static_cast<int>(stages_.size()); }
   int replays() const { return static_cast<int>(replays_.size()); }
@@ -81,6 +87,8 @@ class Wavefront {
   bool visit_stage(Run& run, int n, int x, const Lookahead& ahead, const Visit& visit) const;
   Slice slice(Run& run, const Stage& stage, int carries, int x, Range rows, int first_row) const;
   void visit_slice(Run& run, int n, Slice& slice, const Visit& visit) const;
+  void hand_carries(Run& run, std::span<const Line> row, Handover places, std::size_t fields,
+                    bool takes) const;
   double* handed(const Run& run, int n, int x) const;
   void pass_x_carries(Run& run, int cut, const Slice& last) const;
   double* sums(const Run& run, int x) const;
