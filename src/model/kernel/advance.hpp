@@ -10,6 +10,11 @@
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
+#ifdef ADHEX_VECTORS_AVX512
+#define EQ(a) _mm512_cmp_pd_mask(a, widen<Lanes>(1.0), _CMP_EQ_OQ)
+#else
+#define EQ(a) ((a) == 1.0)
+#endif
 template <class N>
 Crossing* append_crossings(Crossing* end, unsigned lanes, std::uint32_t place, const N& before,
                            const N& after) {
@@ -100,6 +105,22 @@ class AdvancedCells {
       });
       switch_.settle(lanes, voltages, [&](auto... settled) ADHEX_INLINE_LAMBDA {
         N after[parts];
+        if constexpr (REST && sizeof...(settled) == 1 && !(decltype(settled)::value + ... + 0) && !is_dual<N>) {
+          LaneMask same = EQ(load(state_[1] + at(0)));
+          if (parts > 1) same &= EQ(load(state_[1] + at(parts - 1)));
+          if (all_lanes(same) && to_after_ == 0) [[likely]] {
+            unroll<parts>([&](int part) ADHEX_INLINE_LAMBDA {
+              after[part] = std::get<0>(Model::step(std::tuple{before[part], 1.0}, parameters_.template at<N>(0), arrays_.dt, 0.0)) + inflows[part];
+              if (slice_.grain != nullptr) round_to_grain(after[part], *slice_.grain);
+              changes_.replace_where(lanes[part], state_[0] + at(part), before[part], after[part]);
+            });
+            if (surely_below(lanes, after, arrays_.near.low)) [[likely]] return;
+            unroll<parts>([&](int part) ADHEX_INLINE_LAMBDA {
+              note_crossings(line.place + (first + part) * lane_count, lanes[part], before[part], after[part]);
+            });
+            return;
+          }
+        }
         Lanes highest[parts];
         unroll<parts>([&](int part) ADHEX_INLINE_LAMBDA {
           after[part] = advance_part(at(part), lanes[part], before[part], inflows[first + part],

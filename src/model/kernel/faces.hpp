@@ -28,10 +28,10 @@ ADHEX_INLINE auto face_from(const auto& read, const auto&... from) {
 }
 
 template <Form form, class N>
-ADHEX_INLINE Face<N> face_at(Source<N> plane, Source<N> next, const Corners& at, int part) {
+ADHEX_INLINE Face<N> face_at(Source<N> plane, Source<N> next, const Corners& at, int part, int shift = 0) {
   using Z = OrZero<N>;
   const auto cells = [&](Source<N> from, std::ptrdiff_t line) {
-    return Z{held(from[line + part * lane_count]), false};
+    return Z{held(from[line + part * lane_count + shift]), false};
   };
   const auto edge_at = [&](std::ptrdiff_t line, std::ptrdiff_t next_x) {
     const Z own = cells(plane, line);
@@ -49,8 +49,8 @@ class CoupledField {
       : plane_(plane), next_(next), lines_(slice.lines), last_(entry(slice.live.end - 1)) {}
 
   ADHEX_INLINE const Line* entry(std::ptrdiff_t i) const { return lines_ + i; }
-  ADHEX_INLINE Face<N> face(const Corners& at, int part) const {
-    return face_at<form>(plane_, next_, at, part);
+  ADHEX_INLINE Face<N> face(const Corners& at, int part, int shift = 0) const {
+    return face_at<form>(plane_, next_, at, part, shift);
   }
 
   /// No element reaches past the last live line, so it does not matter that another thread may be
@@ -94,9 +94,9 @@ class StoredModes {
     set(to, field.face(field.after(end - 1), 0));
   }
 
-  ADHEX_INLINE Modes<OrZero<N>> next(const auto& /*field*/, const auto* /*line*/) {
+  ADHEX_INLINE Modes<OrZero<N>> next(const auto& /*field*/, const auto* /*line*/, int /*part*/) {
     const std::ptrdiff_t at = std::exchange(at_, at_ + lane_count);
-    return modes(face_from<form>([&](const Column<N>& c) { return c[at]; }, faces_),
+    return modes(face_from<form>([&](const Column<N>& c) { return HELD(c[at]); }, faces_),
                  face_from<form>([&](const Column<N>& c) { return held(c[at + 1]); }, faces_));
   }
 
@@ -122,9 +122,10 @@ class RunningModes {
   ADHEX_INLINE RunningModes(const auto& field, Range batch, Room& /*room*/)
       : here_(field.face(field.entry(batch.begin)->at, 0)) {}
 
-  ADHEX_INLINE Modes<OrZero<N>> next(const auto& field, const auto* line) {
-    field.fetch(line);
-    const Face<N> after = field.face(field.after(line), 0);
+  ADHEX_INLINE Modes<OrZero<N>> next(const auto& field, const auto* line, int part) {
+    if (part == 0) field.fetch(line);
+    const Face<N> after =
+        part + 1 < line_parts ? field.face(line->at, part + 1) : field.face(field.after(line), 0);
     const Face<N> here = std::exchange(here_, after);
     return modes(
         face_from<form>([](const N& own) { return own; }, here),
@@ -133,6 +134,22 @@ class RunningModes {
 
  private:
   Face<N> here_;
+};
+
+template <class N, Form form>
+class DirectModes {
+ public:
+  struct Room {};
+
+  ADHEX_INLINE DirectModes(const auto& /*field*/, Range /*batch*/, Room& /*room*/) {}
+
+  ADHEX_INLINE Modes<OrZero<N>> next(const auto& field, const auto* line, int part) {
+    if (part == 0) field.fetch(line), at_ = line->at;
+    const auto own = [](const N& own) { return own; };
+    return modes(face_from<form>(own, field.face(at_, part)),
+                 face_from<form>(own, field.face(at_, part, 1)));
+  }
+  Corners at_;
 };
 
 }  // namespace ADHEX_VECTORS_NAME

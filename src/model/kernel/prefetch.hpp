@@ -23,12 +23,15 @@ ADHEX_INLINE void prefetch(const void* array, std::ptrdiff_t bytes) {
 /// keeps up by itself, except in a sheet.
 template <Form form>
 ADHEX_INLINE void prefetch_soon(const void* array, std::ptrdiff_t bytes) {
-  if (one_loop || form == Form::sheet) prefetch(array, bytes);
+#ifndef SOON
+  if (one_loop || form == Form::sheet)
+#endif
+  prefetch(array, bytes);
 }
 
 /// Into the second level of the cache, for a later slice.
 ADHEX_INLINE void prefetch_later(const double* array, std::ptrdiff_t offset) {
-  __builtin_prefetch(moved(array, offset * std::ptrdiff_t{sizeof(double)}), 0, 2);
+  __builtin_prefetch(moved(array, offset * std::ptrdiff_t{sizeof(double)}), 0, HINT);
 }
 
 /// The progress with which a slice begins, if it is to fetch its Lookahead.

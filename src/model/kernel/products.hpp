@@ -38,14 +38,14 @@ ADHEX_INLINE Tensor<OrZero<N>> tensor_from(const auto& member) {
 }
 
 template <class N, Form form>
-using ModeReader = std::conditional_t<one_loop, RunningModes<N, form>, StoredModes<N, form>>;
+using ModeReader = std::conditional_t<one_loop, RunningModes<N, form>, MODES<N, form>>;
 
 /// Adds to the sums of a batch's elements, from the voltage before the step. Sums that begin
 /// `anew` are not read.
 template <Form form, bool anew>
 class Sensitivities {
  public:
-  using Room = typename ModeReader<Lanes, form>::Room;
+  using Room = typename VMODES<Lanes, form>::Room;
 
   ADHEX_INLINE Sensitivities(const Arrays& arrays, const Slice& slice, Range batch, Room& room)
       : voltage_({slice.before.voltage}, {slice.before.next_x}, slice),
@@ -57,7 +57,7 @@ class Sensitivities {
   ADHEX_INLINE void add(const Line* line, int part, const Modes<OrZero<Lanes>>& adjoint) {
     constexpr std::ptrdiff_t size = record_lines(form) * line_width;
     if (part == 0) fetch_tensor<form>(sums_ + lines_ahead * size);
-    const auto voltage = modes_.next(voltage_, line);
+    const auto voltage = modes_.next(voltage_, line, part);
     double* const sums = sums_ + part * lane_count;
     if (part + 1 == line_parts) sums_ += size;
     Lanes lines[record_lines(form)];
@@ -90,7 +90,7 @@ class Sensitivities {
   }
 
   CoupledField<Lanes, form> voltage_;
-  ModeReader<Lanes, form> modes_;
+  VMODES<Lanes, form> modes_;
   double* sums_;
   double q_;
   LaneParity changes_;
@@ -142,6 +142,21 @@ class Sums {
     });
   }
 
+  template <int part = 0>
+  ADHEX_INLINE void whole(const Line* listed, const Line line, auto& elements, Edge<N>& carry, N* inflows) {
+    const Halves<N> h = assembler_.along_y(line, part, elements.next(listed, line, part));
+    const Edge<N> b{predecessors(carry.sum, h.upper.sum) + h.lower.sum,
+       form == Form::sheet ? N{} : predecessors(carry.x, h.upper.x) + h.lower.x};
+    carry.sum = h.upper.sum;
+    carry.x = h.upper.x;
+    N forcing{};
+    if (may_force && forcing_.values != nullptr) [[unlikely]]
+      forcing = forcing_[line.place - first_place_ + part * lane_count];
+    const N sum = assembler_.along_x(b, assembler_.x_carries(line) + part);
+    inflows[part] = scales ? inflow(forcing, load(rates_ + line.rates + part * lane_count), sum) : sum;
+    if constexpr (part + 1 < line_parts) whole<part + 1>(listed, line, elements, carry, inflows);
+  }
+
   ADHEX_INLINE void end(const Slice& slice) const {
     assembler_.x_changes().add_to(*slice.x_carries_parity);
   }
@@ -172,8 +187,13 @@ class Fluxes {
   ADHEX_INLINE Modes<OrZero<N>> next(const Line* listed, const Line& line, int part) {
     if (part == 0) fetch_tensor<form>(tensors_.values + listed[lines_ahead].at.here * size);
     const std::ptrdiff_t record = line.at.here * size + part * lane_count;
-    const LaneMask elements = lanes_of(line.elements, part);
-    auto modes = masked(elements, reader_.next(field_, listed));
+    LaneMask elements = lanes_of(line.elements, part);
+    if (HM && !one_loop) asm("" : "+x"(elements));
+    if constexpr (MC && !reverse && !one_loop) {
+      const auto modes = reader_.next(field_, listed, part);
+      return fluxes(tensor_from<form, N>([&](int place) ADHEX_INLINE_LAMBDA { return held(only(elements, tensors_[record + place])); }), modes);
+    }
+    auto modes = masked(elements, reader_.next(field_, listed, part));
     sensitivities_.add(listed, part, modes);
     const auto tensor = tensor_from<form, N>(
         [&](int place) ADHEX_INLINE_LAMBDA { return held(tensors_[record + place]); });
@@ -244,6 +264,20 @@ ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range range,
         sums.finish(*line, joiner, 0, inflows);
         take(*line, inflows);
       }
+    } else if constexpr (JOIN > 0) {
+      N kept[batch_lines][line_parts];
+      auto* to = kept;
+      Edge<N> carry{z_carry.sum, z_carry.x};
+      for (const Line& listed : slice.lines_in(batch)) {
+        const Line line = listed;
+        sums.whole(&listed, line, elements, carry, JOIN == 1 && !reverse ? *to++ : inflows);
+        if (JOIN != 1 || reverse) take(listed, inflows);
+        prefetcher.count_line<form>();
+      }
+      z_carry.sum = carry.sum;
+      z_carry.x = carry.x;
+      to = kept;
+      if (JOIN == 1 && !reverse) for (const Line& line : slice.lines_in(batch)) take(line, *to++);
     } else {
       std::ptrdiff_t at = 0;
       for (const Line& line : slice.lines_in(batch)) {
@@ -256,7 +290,7 @@ ADHEX_INLINE void conduct(const Arrays& arrays, const Slice& slice, Range range,
         take(line, inflows);
       }
     }
-    joiner.leave(std::ptrdiff_t{batch.size()} * line_width, z_carry);
+    if (one_loop || JOIN == 0) joiner.leave(std::ptrdiff_t{batch.size()} * line_width, z_carry);
     elements.end_batch(slice);
     first = batch.end;
   }

@@ -9,12 +9,39 @@
 namespace adhex::model {
 inline namespace ADHEX_VECTORS_NAME {
 
+#ifndef MODES
+#define MODES StoredModes
+#endif
+#ifndef VMODES
+#define VMODES MODES
+#endif
+#ifndef MC
+#define MC 0
+#endif
+#ifndef REST
+#define REST 0
+#endif
+#ifndef HINT
+#define HINT 2
+#endif
+#ifndef JOIN
+#define JOIN 0
+#endif
+#ifndef HELD
+#define HELD
+#endif
+#ifndef HM
+#define HM 0
+#endif
+#ifndef BATCH
+#define BATCH 16
+#endif
 inline constexpr int line_parts = line_width / lane_count;
 /// See products.hpp.
 inline constexpr bool one_loop = line_parts == 1;
 /// The lines that several loops take at once. What they hand on must stay in the first level of the
 /// cache.
-inline constexpr int batch_lines = 16;
+inline constexpr int batch_lines = BATCH;
 /// A cell model with more states than this is large.
 inline constexpr int small_model_states = 4;
 
