@@ -4,7 +4,7 @@
 #include <array>
 #include <cstring>
 
-#include "base/pipeline.hpp"
+#include "base/crew.hpp"
 
 namespace adhex {
 namespace {
@@ -42,7 +42,7 @@ Parity parity_of(std::span<const std::byte> bytes) {
   if (bytes.size() <= part) return parity_on_this_thread(bytes);
   Parity parity = 0;
   const auto parts = static_cast<int>((bytes.size() + part - 1) / part);
-  Pipeline::run(parts, [&](Pipeline& /*all*/, int number) {
+  share_parts(parts, [&](int number) {
     const std::span rest = bytes.subspan(number * part);
     merge_into(parity, parity_on_this_thread(rest.first(std::min(part, rest.size()))));
   });

@@ -1,103 +1,84 @@
 #include "base/pipeline.hpp"
 
 #include <algorithm>
-#include <limits>
 
-#include "base/polling.hpp"
+#include "base/error.hpp"
 
 namespace adhex {
-namespace {
 
-constexpr int last_mark = std::numeric_limits<int>::max();
-
-thread_local Pipeline::Helpers* own_helpers = nullptr;
-thread_local Pipeline::Clock::duration own_borrowed{};
-
-}  // namespace
-
-void Pipeline::set_helpers(Helpers* helpers) { own_helpers = helpers; }
-
-int Pipeline::runners() { return 1 + (own_helpers == nullptr ? 0 : own_helpers->available()); }
-
-int Pipeline::deserved() { return own_helpers == nullptr ? 1 : own_helpers->deserved(); }
-
-Pipeline::Clock::duration Pipeline::borrowed() { return own_borrowed; }
-
-void Pipeline::run(int stages, const Work& work) {
-  Pipeline pipeline(stages, work);
-  const bool shared = stages > 1 && runners() > 1;
-  const auto start = Clock::now();
-  std::optional<int> stage = pipeline.take();
-  if (shared) own_helpers->offer(pipeline);
-  for (; stage; stage = pipeline.take()) pipeline.run_stage(*stage);
-  if (shared) own_helpers->withdraw(pipeline);
-  pipeline.finish();
-  if (shared) own_borrowed += pipeline.worked_ - (Clock::now() - start);
-}
-
-void Pipeline::finish() {
-  std::unique_lock lock(mutex_, std::defer_lock);
-  const auto all_ended = [&] { return ended_ == stages_.size(); };
-  const auto ended_now = [&] {
-    const auto is_past = [](const Stage& stage) { return stage.passed == last_mark; };
-    if (!std::ranges::all_of(stages_, is_past) || !lock.try_lock()) return false;
-    if (!all_ended()) lock.unlock();
-    return lock.owns_lock();
-  };
-  if (!ended_now() && !poll_until(ended_now)) {
-    lock.lock();
-    all_ended_.wait(lock, all_ended);
-  }
-  for (const Stage& stage : stages_) {
-    if (stage.failure) std::rethrow_exception(stage.failure);
+Pipeline::Pipeline(std::span<const Stage> stages)
+    : stages_(stages),
+      progress_(stages.size()),
+      places_(stages.size()),
+      end_(static_cast<int>(stages.size())) {
+  for (const Stage& stage : stages) {
+    ADHEX_CHECK(stage.steps > 0);
+    all_steps_ += stage.steps;
   }
 }
 
-void Pipeline::follow(int stage, int mark, int leader) {
-  Stage& ahead = stages_[leader];
-  const auto clear = [&] { return ahead.passed >= mark; };
-  if (clear()) return;
-  const auto start = Clock::now();
-  if (!poll_until(clear)) {
-    std::unique_lock lock(mutex_);
-    ahead.awaited = true;
-    ahead.moved.wait(lock, clear);
-    ahead.awaited = false;
+bool Pipeline::is_behind_leader(int stage, int by) const {
+  const std::optional<int> leader = stages_[stage].leader;
+  return !leader || next_step(*leader) >= std::min(next_step(stage) + by, stages_[stage].steps);
+}
+
+/// None begins behind a stage that has been put down, so no more of a row of followers are under
+/// way than threads have worked on it at one time.
+bool Pipeline::is_ready(int stage) const {
+  const Stage& plan = stages_[stage];
+  if (places_[stage] == Place::put_down) return is_behind_leader(stage, plan.head_start);
+  if (places_[stage] != Place::untouched) return false;
+  if (plan.leader && places_[*plan.leader] != Place::running && !is_over(*plan.leader))
+    return false;
+  const auto is_past = [&](std::optional<int> other) { return !other || is_over(*other); };
+  return std::ranges::all_of(plan.after, is_past) && is_behind_leader(stage, plan.head_start);
+}
+
+/// A leader that misses what is awaited of it sees that after its next step.
+Pipeline::Survey Pipeline::survey() {
+  int ready = 0;
+  for (int stage = first_; stage < end_; ++stage) {
+    const Stage& plan = stages_[stage];
+    if (is_ready(stage)) {
+      ++ready;
+    } else if (plan.leader && places_[*plan.leader] == Place::running &&
+               places_[stage] != Place::running && !is_over(stage)) {
+      progress_[*plan.leader].awaited.store(next_step(stage) + plan.head_start,
+                                            std::memory_order_relaxed);
+    }
   }
-  stages_[stage].waited += Clock::now() - start;
+  return {ready, running_, 1 - static_cast<double>(steps_over_) / all_steps_};
 }
 
-void Pipeline::pass(int stage, int mark) {
-  // Stages that met at the lock for each mark would put each other to sleep.
-  stages_[stage].passed = mark;
-  if (!stages_[stage].awaited) return;
-  const std::lock_guard lock(mutex_);
-  stages_[stage].moved.notify_one();
-}
-
-int Pipeline::untaken() const {
-  const std::lock_guard lock(mutex_);
-  return static_cast<int>(stages_.size() - taken_);
-}
-
-std::optional<int> Pipeline::take() {
-  const std::lock_guard lock(mutex_);
-  return taken_ < stages_.size() ? std::optional<int>(taken_++) : std::nullopt;
-}
-
-void Pipeline::run_stage(int stage) {
-  const auto start = Clock::now();
-  try {
-    work_(*this, stage);
-  } catch (...) {
-    stages_[stage].failure = std::current_exception();
+int Pipeline::take() {
+  std::optional<int> best;
+  for (int stage = first_; stage < end_; ++stage) {
+    if ((!best || places_[stage] > places_[*best]) && is_ready(stage)) best = stage;
   }
-  pass(stage, last_mark);
-  // The lock is held to the end, since the pipeline may be gone as soon as its last stage has
-  // ended.
-  const std::lock_guard lock(mutex_);
-  worked_ += Clock::now() - start - stages_[stage].waited;
-  if (++ended_ == stages_.size()) all_ended_.notify_one();
+  places_[best.value()] = Place::running;
+  ++running_;
+  return *best;
+}
+
+bool Pipeline::end_step(int stage) {
+  Progress& own = progress_[stage];
+  const int steps = next_step(stage) + 1;
+  own.steps.store(steps, std::memory_order_release);
+  const int awaited = own.awaited.load(std::memory_order_relaxed);
+  if (awaited == 0 || steps < awaited) return false;
+  own.awaited.store(0, std::memory_order_relaxed);
+  return true;
+}
+
+void Pipeline::put_down(int stage, const std::exception_ptr& failure) {
+  --running_;
+  places_[stage] = has_ended(stage) ? Place::over : Place::put_down;
+  if (is_over(stage)) steps_over_ += stages_[stage].steps;
+  if (failure && stage < end_) {
+    failure_ = failure;
+    end_ = stage;
+  }
+  while (first_ < end_ && is_over(first_)) ++first_;
 }
 
 }  // namespace adhex

@@ -1,88 +1,81 @@
-// One task's work, cut into stages that idle threads may take over.
+// One task's work, cut into stages that other threads may take: see crew.hpp.
 //
-// Stages start in order, and each may keep behind an earlier one: it follows that stage to a mark
-// before it works there, and passes the mark afterwards. So a thread waits only for a stage that is
-// already running, and a thread that gets no help runs them one after another and never waits.
+// A stage is a row of steps, and may depend on earlier stages. Where its next step isn't clear, no
+// thread waits for that: the stage is put down, and any thread takes it up later. So a thread that
+// stalls holds only its own stage, and what depends on that.
 #pragma once
 
+#include <array>
 #include <atomic>
-#include <chrono>
-#include <condition_variable>
 #include <exception>
 #include <functional>
-#include <mutex>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/recycling.hpp"
 
 namespace adhex {
 
+/// It knows which steps may run. Its user holds a lock, but for what a stage's runner may call.
 class Pipeline {
  public:
-  using Clock = std::chrono::steady_clock;
-  using Work = std::function<void(Pipeline&, int stage)>;
-
-  /// The threads that stand by for one thread's pipelines.
-  class Helpers {
-   public:
-    virtual ~Helpers() = default;
-    /// How many a pipeline that began now could count on.
-    virtual int available() = 0;
-    /// How many threads the caller's task is worth, itself included, beside the other tasks.
-    virtual int deserved() { return 1 + available(); }
-    /// Between these two calls, helpers may take() stages and run_stage() them.
-    virtual void offer(Pipeline& pipeline) = 0;
-    virtual void withdraw(Pipeline& pipeline) = 0;
+  struct Stage {
+    int steps = 1;
+    /// An earlier stage of as many steps, which must take each of them first.
+    std::optional<int> leader;
+    /// It is taken up only this many steps behind the leader, or it would soon be put down again.
+    int head_start = 1;
+    /// Earlier stages that must have ended.
+    std::array<std::optional<int>, 2> after;
   };
+  /// A stage's steps may run on different threads, so none leaves anything in a thread's memory.
+  using Work = std::function<void(int stage, int step)>;
 
-  /// These three are about the calling thread, which starts without helpers.
-  static void set_helpers(Helpers* helpers);
-  /// Itself and its available helpers.
-  static int runners();
-  /// For cuts that cost something. Some of the runners() have work of their own to finish first.
-  static int deserved();
-  /// The time that helpers have worked on its pipelines so far, less the time that it waited for
-  /// them.
-  static Clock::duration borrowed();
+  explicit Pipeline(std::span<const Stage> stages);
 
-  /// Returns when all stages have ended. If some throw, it then throws what the first of them
-  /// threw.
-  static void run(int stages, const Work& work);
+  struct Survey {
+    int ready = 0;  ///< The stages that take() could give.
+    int running = 0;
+    double share_left = 0;  ///< Of all steps.
+  };
+  /// It is true until a stage is taken or put down, or until end_step() says otherwise.
+  Survey survey();
+  /// Needs a stage that is ready. Those that have begun come first, since they hold memory.
+  int take();
+  /// If it has failed, the later stages are dropped.
+  void put_down(int stage, const std::exception_ptr& failure);
+  /// What the first stage that failed threw, if any did.
+  std::exception_ptr failure() const { return failure_; }
 
-  /// Waits until the earlier stage `leader` has passed `mark`, or has ended. A stage has one
-  /// follower at most.
-  void follow(int stage, int mark, int leader);
-  void follow(int stage, int mark) {
-    if (stage > 0) follow(stage, mark, stage - 1);
-  }
-  /// A stage's marks are at least 0, and rise.
-  void pass(int stage, int mark);
-
-  int untaken() const;
-  /// The next stage that no thread has. The pipeline lives until the taker's run_stage() returns.
-  std::optional<int> take();
-  void run_stage(int stage);
+  // These are for the thread that has taken the stage.
+  int next_step(int stage) const { return progress_[stage].steps.load(std::memory_order_acquire); }
+  bool has_ended(int stage) const { return next_step(stage) == stages_[stage].steps; }
+  bool is_clear(int stage) const { return is_behind_leader(stage, 1); }
+  /// Says whether a follower has become ready.
+  bool end_step(int stage);
 
  private:
-  struct alignas(64) Stage {
-    std::atomic<int> passed = -1;
-    std::atomic<bool> awaited = false;  ///< Whether the next stage may be asleep on `moved`.
-    std::condition_variable moved;
-    Clock::duration waited{};
-    std::exception_ptr failure;
+  struct alignas(64) Progress {
+    std::atomic<int> steps = 0;
+    std::atomic<int> awaited = 0;  ///< The steps after which its follower is ready, or 0.
   };
 
-  Pipeline(int stages, const Work& work) : work_(work), stages_(stages) {}
-  void finish();
+  bool is_behind_leader(int stage, int by) const;
+  bool is_over(int stage) const { return places_[stage] == Place::over; }
+  bool is_ready(int stage) const;
 
-  const Work& work_;
-  mutable std::mutex mutex_;
-  std::vector<Stage, Recycling<Stage>> stages_;
-  std::size_t taken_ = 0;
-  std::size_t ended_ = 0;
-  std::condition_variable all_ended_;
-  Clock::duration worked_{};
+  enum class Place : std::uint8_t { untouched, running, put_down, over };
+
+  std::span<const Stage> stages_;
+  std::vector<Progress, Recycling<Progress>> progress_;
+  std::vector<Place, Recycling<Place>> places_;
+  int first_ = 0;  ///< All before it are over.
+  int end_;        ///< The first that has failed, or else their number.
+  int running_ = 0;
+  int all_steps_ = 0;
+  int steps_over_ = 0;
+  std::exception_ptr failure_;
 };
 
 }  // namespace adhex

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/pipeline.hpp"
+#include "base/crew.hpp"
 #include "base/planted.hpp"
 #include "base/two_sum.hpp"
 #include "halo/fours.hpp"
@@ -120,7 +120,7 @@ Tally walk_route(const Field& field, const Route& route, const Selection& select
     if (selection.has(parts[all.part].tile)) all.place += parts[all.part].count;
   }
   stages.push_back(all);
-  Pipeline::run(static_cast<int>(stages.size()) - 1, [&](Pipeline& /*pipeline*/, int number) {
+  share_parts(static_cast<int>(stages.size()) - 1, [&](int number) {
     Stage& stage = stages[number];
     Walk walk(field, route, salt);
     Route::for_each_leg(parts.subspan(stage.part, stages[number + 1].part - stage.part), selection,

@@ -57,22 +57,30 @@ class Shelf {
   std::vector<Idle> idle_;
 };
 
-}  // namespace
-
-double* scratch(Scratch use, std::size_t count) {
+Pages& held_by_thread(Scratch use) {
   thread_local std::array<Pages, static_cast<int>(Scratch::count)> held;
-  return at_least(held[static_cast<int>(use)], count);
+  return held[static_cast<int>(use)];
 }
 
-double* LentScratch::borrow(std::size_t count) {
+}  // namespace
+
+double* scratch(Scratch use, std::size_t count) { return at_least(held_by_thread(use), count); }
+
+double* LentScratch::borrow(std::size_t count, bool keeps) {
   constexpr std::size_t small = (256 << 10) / sizeof(double);  // It is not worth a lock.
-  if (count <= small) return scratch(use_, count);
-  pages_ = Shelf::of(use_).take(count);
+  keeps_ = keeps || count <= small;
+  if (keeps_) pages_ = std::exchange(held_by_thread(use_), {});
+  if (pages_.size() == 0) pages_ = Shelf::of(use_).take(count);
   return at_least(pages_, count);
 }
 
 LentScratch::~LentScratch() {
-  if (pages_.size() > 0) Shelf::of(use_).put(std::move(pages_));
+  if (pages_.size() == 0) return;
+  if (keeps_ && held_by_thread(use_).size() == 0) {
+    held_by_thread(use_) = std::move(pages_);
+  } else {
+    Shelf::of(use_).put(std::move(pages_));
+  }
 }
 
 }  // namespace adhex::model

@@ -19,7 +19,7 @@ struct Exposure {
 };
 
 /// One block's time stepping. One thread calls it at a time, with subnormals flushed. It may hand
-/// parts of a round to that thread's helpers: see base/pipeline.hpp.
+/// parts of a round to that thread's helpers: see base/crew.hpp.
 class Stepper {
  public:
   virtual ~Stepper() = default;

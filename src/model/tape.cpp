@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "base/pipeline.hpp"
+#include "base/crew.hpp"
 
 namespace adhex::model {
 namespace {
@@ -14,9 +14,9 @@ namespace {
 void touch_on_all_threads(std::span<double> values) {
   constexpr std::size_t page = 4096 / sizeof(double);
   constexpr std::size_t part = 1 << 19;
-  if (Pipeline::runners() == 1) return;
+  if (Crew::runners() == 1) return;
   const auto parts = static_cast<int>((values.size() + part - 1) / part);
-  Pipeline::run(parts, [&](Pipeline& /*all*/, int number) {
+  share_parts(parts, [&](int number) {
     const std::size_t end = std::min((number + 1) * part, values.size());
     for (std::size_t i = number * part; i < end; i += page) values[i] = 0;
   });

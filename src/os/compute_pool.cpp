@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "base/first_touch.hpp"
+#include "base/knob.hpp"
 #include "base/numerics.hpp"
 #include "base/polling.hpp"
 #include "os/crash_note.hpp"
@@ -23,9 +24,10 @@ constexpr std::chrono::milliseconds half_life(500);
 /// A thread runs one group's short tasks for this long before it chooses a group again.
 constexpr std::chrono::milliseconds turn(2);
 
-/// Of the task that this thread runs, and of the pool when it chose that task's group.
-thread_local double share_of_own_task = 0;
+/// Of the pool when this thread chose its task's group.
 thread_local int busy_jobs = 1;
+/// Whether its last work was part of a pipeline. More of that kind is then likely to come soon.
+thread_local bool has_shared = false;
 
 void yield_to_event_thread() {
   const pid_t thread = ::gettid();
@@ -35,7 +37,7 @@ void yield_to_event_thread() {
 }  // namespace
 
 ComputePool::ComputePool(int threads, Finished finished)
-    : finished_(std::move(finished)), size_(threads) {
+    : Crew(threads), finished_(std::move(finished)), size_(threads) {
   try {
     for (int i = 0; i < threads; ++i) add_thread(i);
   } catch (...) {
@@ -58,17 +60,12 @@ std::optional<ComputePool::Watch> ComputePool::Thread::exchange_watch(std::optio
   return std::exchange(watch, std::move(next));
 }
 
-std::optional<Duration> ComputePool::Thread::patience() const {
-  const std::lock_guard lock(mutex);
-  return watch ? std::optional(watch->patience) : std::nullopt;
-}
-
 std::vector<Callback> ComputePool::age(Duration elapsed) {
   const std::lock_guard lock(mutex_);
   std::vector<Callback> overdue;
   bool any_works = false;
   for (Thread& thread : threads_) {
-    const std::lock_guard own(thread.mutex);
+    std::unique_lock own(thread.mutex);
     if (std::exchange(thread.has_worked, false) || thread.watch) any_works = true;
     if (!thread.watch) continue;
     thread.watch->patience -= elapsed;
@@ -77,11 +74,13 @@ std::vector<Callback> ComputePool::age(Duration elapsed) {
     if (const Watch& watch = *thread.watch; watch.overdue) {
       callback = [call = watch.overdue, owner = watch.owner ? *watch.owner : nullptr] { call(); };
     }
-    thread.watch.reset();
+    const std::uint64_t group = std::exchange(thread.watch, {})->group;
+    own.unlock();
+    give_up(group);
     thread.replaced = true;
     add_thread(thread.number);
   }
-  neglect_ = any_works || neediest() == nullptr ? Duration() : neglect_ + elapsed;
+  neglect_ = any_works || neediest_group() == nullptr ? Duration() : neglect_ + elapsed;
   if (neglect_ > Task().patience()) give_up_waiting_tasks(overdue);
   return overdue;
 }
@@ -112,6 +111,7 @@ void ComputePool::stop() {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
+  ++news_;
   changed_.notify_all();
   for (Thread& thread : threads_) thread.thread.join();
   threads_.clear();
@@ -126,7 +126,7 @@ Usage ComputePool::usage() {
   return usage;
 }
 
-ComputePool::Group* ComputePool::neediest() {
+ComputePool::Group* ComputePool::neediest_group() {
   Group* best = nullptr;
   for (auto& [id, group] : groups_) {
     if (!group.waiting.empty() && (best == nullptr || group.used < best->used)) best = &group;
@@ -147,36 +147,24 @@ void ComputePool::charge(Group& group, Duration spent) {
 
 /// Blocks get their ghosts at about the same time, but few of them may be awake. So the threads of
 /// the other tasks count, unless many more tasks wait for them.
-int ComputePool::available() {
+int ComputePool::count_runners() {
   const int share = std::max(size_ / unfinished_, unfinished_ <= 2 * size_ ? 4 : 1);
-  return std::max(std::min(share, size_), deserved()) - 1;
+  return std::max(std::min(share, size_), count_deserved());
 }
 
 /// A task that is only a little longer than the others would gain less than its cuts cost.
-int ComputePool::deserved() {
+int ComputePool::count_deserved() {
   constexpr double slack = 0.2;
-  const auto by_work = static_cast<int>(std::ceil(share_of_own_task * size_ / busy_jobs - slack));
+  const auto by_work = static_cast<int>(std::ceil(knob("FACTOR", 1) * patron().share * size_ / busy_jobs - slack));
   return std::max({size_ / unfinished_, unfinished_ <= 2 * size_ ? by_work : 1, 1});
 }
 
-void ComputePool::offer(Pipeline& pipeline) {
-  std::unique_lock lock(mutex_, std::defer_lock);
-  lock_by_polling(lock);
-  const auto owner = std::ranges::find(threads_, std::this_thread::get_id(), &Thread::id);
-  owner->shared = true;
-  offers_.push_back({&pipeline, &*owner, InJob::current()});
-  int untaken = 0;
-  for (const Offer& offer : offers_) untaken += offer.pipeline->untaken();
-  const int wanted = std::min({pipeline.untaken(), untaken - polling_, size_ - unfinished_});
-  lock.unlock();
-  ++news_;
-  for (int i = 0; i < wanted; ++i) changed_.notify_one();
-}
-
-void ComputePool::withdraw(Pipeline& pipeline) {
-  std::unique_lock lock(mutex_, std::defer_lock);
-  lock_by_polling(lock);
-  offers_.remove_if([&](const Offer& offer) { return offer.pipeline == &pipeline; });
+/// A sleeper that misses this only leaves the stage to its own task's thread.
+void ComputePool::call(int stages) {
+  has_shared = true;
+  if (stages == 0 || sleeping_ == 0) return;
+  for (int wanted = std::min<int>(stages - polling_, sleeping_); wanted > 0; --wanted)
+    changed_.notify_one();
 }
 
 void ComputePool::work(Thread& self) {
@@ -184,34 +172,54 @@ void ComputePool::work(Thread& self) {
   yield_to_event_thread();
   meter_.add_compute_thread();
   const FlushSubnormals flush;
-  Pipeline::set_helpers(this);
+  join(this);
   std::unique_lock lock(mutex_);
-  self.id = std::this_thread::get_id();
   Clock::time_point polls_until;
-  while (!self.replaced) {
-    Group* group = nullptr;
-    if (std::exchange(self.shared, false)) polls_until = end_of_polling();
+  while (!self.replaced && !stopping_) {
+    if (std::exchange(has_shared, false)) polls_until = end_of_polling();
     ++idle_;  // Before the queues are read: see wake().
-    const auto has_work = [&] {
-      return stopping_ || (group = neediest()) != nullptr || !offers_.empty() ||
-             memory_is_expected();
-    };
-    while (Clock::now() < polls_until && !has_work()) poll_for_news(polls_until, lock);
-    changed_.wait(lock, has_work);
+    const unsigned seen = news_;
+    if (Group* group = neediest_group()) {
+      --idle_;
+      serve(self, *group, lock);
+      continue;
+    }
+    if (is_needed() || memory_is_expected() || Clock::now() < polls_until) {
+      lock.unlock();
+      help_until_news(self, seen, polls_until);
+      lock_by_polling(lock);
+    } else {
+      ++sleeping_;
+      changed_.wait(lock);
+      --sleeping_;
+    }
     --idle_;
-    if (stopping_) return;
-    group != nullptr ? serve(self, *group, lock) : help(self, lock);
   }
 }
 
-/// Whoever adds work takes the lock before it changes the news.
-void ComputePool::poll_for_news(Clock::time_point end, std::unique_lock<std::mutex>& lock) {
-  const unsigned seen = news_;
-  ++polling_;
-  lock.unlock();
-  poll_until([&] { return news_ != seen; }, end);
-  lock_by_polling(lock);
-  --polling_;
+/// Whoever adds a task takes the lock before it changes the news. It returns too if it has found
+/// nothing to do by `end`.
+void ComputePool::help_until_news(Thread& self, unsigned seen, Clock::time_point& end) {
+  while (news_ == seen && !self.replaced) {
+    if (is_needed()) {
+      std::optional<InJob> in_job;
+      help([&](const Patron& patron) {
+        // The stage's own task reports it if it is endless.
+        self.exchange_watch(Watch{std::chrono::ceil<Duration>(patron.patience), patron.job, [] {}});
+        in_job.emplace(patron.job);
+      });
+      if (in_job) self.exchange_watch(std::nullopt);
+      has_shared = false;
+      end = end_of_polling();
+    } else if (memory_is_expected()) {
+      touch_expected_memory();
+    } else {
+      ++polling_;
+      const bool has_work = poll_until([&] { return news_ != seen || is_needed(); }, end);
+      --polling_;
+      if (!has_work) return;
+    }
+  }
 }
 
 void ComputePool::serve(Thread& self, Group& group, std::unique_lock<std::mutex>& lock) {
@@ -237,12 +245,14 @@ void ComputePool::serve(Thread& self, Group& group, std::unique_lock<std::mutex>
 }
 
 Duration ComputePool::run_task(Thread& self, Task task, TaskQueues& waiting) {
-  self.exchange_watch(Watch{task.patience(), std::move(task.overdue), &task.owner});
-  const auto start = Clock::now() + Pipeline::borrowed();
+  self.exchange_watch(Watch{task.patience(), task.group, std::move(task.overdue), &task.owner});
+  const auto start = Clock::now() + borrowed();
   const InJob in_job(task.group);
-  share_of_own_task = task.share;
+  work_for({task.group, task.share, task.patience()});
+  mark(task.share > 0.06 ? "heavy" : "light");
   task.work();
-  const auto spent = std::chrono::ceil<Duration>(Clock::now() + Pipeline::borrowed() - start);
+  mark("shared");
+  const auto spent = std::chrono::ceil<Duration>(Clock::now() + borrowed() - start);
   --unfinished_;  // Before its successor can be added.
   Sequel sequel = task.then ? task.then(spent) : Sequel();
   self.exchange_watch(std::nullopt);
@@ -272,25 +282,6 @@ std::vector<Task> ComputePool::conclude(Task task, Sequel sequel, Duration spent
   if (sequel.done)
     finished_({.done = [done = std::move(sequel.done)](Duration) { done(); }}, spent);
   return std::move(sequel.tasks);
-}
-
-void ComputePool::help(Thread& self, std::unique_lock<std::mutex>& lock) {
-  if (offers_.empty()) {
-    lock.unlock();
-    touch_expected_memory();
-    return lock.lock();
-  }
-  const Offer offer = offers_.front();
-  const std::optional<int> stage = offer.owner->replaced ? std::nullopt : offer.pipeline->take();
-  if (!stage) return offers_.pop_front();
-  // A stage that follows an endless one is endless too. The owner's task reports it.
-  if (const auto patience = offer.owner->patience()) self.exchange_watch(Watch{*patience, [] {}});
-  lock.unlock();
-  const InJob in_job(offer.group);
-  offer.pipeline->run_stage(*stage);
-  self.exchange_watch(std::nullopt);
-  lock_by_polling(lock);
-  self.shared = true;
 }
 
 }  // namespace adhex::os

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/knob.hpp"
 #include "protocol/host.hpp"
 
 namespace adhex::os {
@@ -29,7 +30,8 @@ class TaskQueues {
     Task task;
 
     bool operator<(const Entry& other) const {
-      return std::pair(other.rank, other.arrival) < std::pair(rank, arrival);
+      return std::tuple(other.rank, knob("LPT", 1) * -other.task.share, other.arrival) <
+             std::tuple(rank, knob("LPT", 1) * -task.share, arrival);
     }
   };
   struct alignas(64) Queue {

@@ -1,4 +1,5 @@
 #include "setup/prepare.hpp"
+#include "base/knob.hpp"
 
 #include <fmt/ranges.h>
 
@@ -113,6 +114,7 @@ class Preparation {
 
   Index own_blocks() const {
     const int radius = equation_of(job_.problem).info().radius;
+    if (const int b = knob("BLOCKS", 0)) return {b / 10000, b / 100 % 100, b % 100};
     return file_.grid.blocks.value_or(default_blocks(job_.problem.grid.shape, radius));
   }
 
@@ -141,6 +143,7 @@ class Preparation {
       check_partition(problem.partition());
     }
     problem.round_steps = file_.time.round_steps.value_or(default_round_steps(problem));
+    if (knob("K", 0)) problem.round_steps = knob("K", 0);
     if (is_heart_tissue()) hints_ = hints_on_units(problem.grid, file_.time);
   }
 
@@ -315,6 +318,13 @@ class Preparation {
     if (tuning_) std::ranges::copy(tuning_->notes, std::back_inserter(notes));
     std::ranges::copy(parameters_->notes(), std::back_inserter(notes));
     std::ranges::copy(site_notes_, std::back_inserter(notes));
+    if (const int asked = file_.time.round_steps.value_or(problem.round_steps);
+        asked != problem.round_steps) {
+      notes.push_back(fmt::format(
+          "time.round_steps is lowered from {} to {}, since tiles wake and sleep every {} steps, "
+          "and a round must divide that",
+          asked, problem.round_steps, band::period_steps));
+    }
     cut_traces(notes);
     for (const BeatCutter& beat : beats_) {
       problem.beats.push_back(beat.finish(problem, notes));

@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "base/codec.hpp"
-#include "base/pipeline.hpp"
+#include "base/crew.hpp"
 #include "halo/bit_packing.hpp"
 #include "halo/unsound.hpp"
 #include "sweep/tile_codec.hpp"
@@ -123,7 +123,7 @@ Bytes encode_field(std::span<const double> values, Strides strides,
                    std::span<const double> guesses) {
   ADHEX_CHECK(guesses.empty() || (strides.tiled && guesses.size() == values.size()));
   std::vector<Bytes> slabs(count_slabs(values.size(), strides));
-  Pipeline::run(static_cast<int>(slabs.size()), [&](Pipeline& /*pipeline*/, int number) {
+  share_parts(static_cast<int>(slabs.size()), [&](int number) {
     const auto slab = slab_of(values, number, strides);
     slabs[number] = strides.tiled ? encode_tiles(slab, slab_of(guesses, number, strides))
                                   : encode_slab({slab, strides});
@@ -141,7 +141,7 @@ void decode_field(const Bytes& coded, std::span<double> values, Strides strides,
   }
   if (std::ssize(slabs) != count_slabs(values.size(), strides))
     throw halo::Unsound("a checkpoint could not be decoded");
-  Pipeline::run(static_cast<int>(slabs.size()), [&](Pipeline& /*pipeline*/, int number) {
+  share_parts(static_cast<int>(slabs.size()), [&](int number) {
     const auto slab = slab_of(values, number, strides);
     strides.tiled ? decode_tiles(slabs[number], slab, slab_of(guesses, number, strides))
                   : decode_slab(slabs[number], slab, strides);

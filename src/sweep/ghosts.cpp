@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "base/hash.hpp"
-#include "base/pipeline.hpp"
+#include "base/crew.hpp"
 #include "base/planted.hpp"
 #include "model/grain.hpp"
 #include "sweep/in_transit.hpp"
@@ -181,7 +181,7 @@ void Ghosts::share_out(const Lane& lane, const Work& work) {
     return std::pair(!lane.exchange->is_asleep(link, lane.payload.tiles) ? cells(link) : 0, link);
   });
   std::vector<halo::Ledger> ledgers(large + 1);
-  Pipeline::run(large + 1, [&](Pipeline& /*pipeline*/, int stage) {
+  share_parts(large + 1, [&](int stage) {
     work(std::span(links_).subspan(stage, stage < large ? 1 : std::dynamic_extent), ledgers[stage]);
   });
   for (const halo::Ledger& part : ledgers) ledger.add(part);
@@ -284,7 +284,7 @@ void Ghosts::fill_ghosts(Lane& lane, bool weighs) {
 
 /// Links add to the same cells, which they must do in plan order. Idle threads can only decode.
 void Ghosts::add_to_edges(Lane& lane) {
-  if (std::ranges::any_of(lane.transfer.in, &halo::Message::coded) && Pipeline::runners() > 1) {
+  if (std::ranges::any_of(lane.transfer.in, &halo::Message::coded) && Crew::runners() > 1) {
     share_out(lane, [&](std::span<const std::size_t> links, halo::Ledger& /*ledger*/) {
       for (const std::size_t link : links) decode(lane, link);
     });

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/fingerprint.hpp"
-#include "base/pipeline.hpp"
+#include "base/crew.hpp"
 #include "halo/unsound.hpp"
 
 namespace adhex::worker {
@@ -124,7 +124,7 @@ void LocalBlocks::take_over(std::size_t index) {
     slot->block->context().is_spread =
         std::ssize(setup_.placement.nodes) > slot->block->context().team.count;
     slot->block->context().clock = [&host = host_] {
-      return seconds(host.now() + std::chrono::duration_cast<Duration>(Pipeline::borrowed()));
+      return seconds(host.now() + std::chrono::duration_cast<Duration>(Crew::borrowed()));
     };
     const bool codes = slot->block->context().budget.codes_ghosts;
     slot->block->context().is_remote = [here = here_, codes](BlockId id) {

@@ -1,6 +1,9 @@
 #include "model/kernel/cuts.hpp"
 
 #include <algorithm>
+#include <utility>
+
+#include "base/knob.hpp"
 
 namespace adhex::model {
 namespace {
@@ -50,46 +53,45 @@ std::vector<int> cut_rows(const Selection& awake, Range planes, int stages, int 
 }  // namespace
 
 Cuts::Cuts(const Selection& awake, int stages, int most_lines, int threads, Range inner)
-    : planes(cut_planes(awake, stages, threads, inner)) {
-  // All pieces' first strips come first, so that threads seldom have to follow each other.
-  const auto strips_of = [&](const std::vector<Piece>& pieces) {
-    std::vector<Strip> next;
+    : planes(cut_planes(awake, stages, int(std::ceil(threads * knob("SLABS", 1))), inner)) {
+  // All pieces' first strips come first, so that threads seldom have to follow each other. It
+  // returns a strip for each piece, whose `below` is the piece's last.
+  const auto add_strips = [&](std::vector<Strip> next) {
     std::vector<std::vector<int>> rows;
-    int all_fronts = 0;
     std::size_t most_cuts = 0;
-    for (const Piece& piece : pieces) {
+    for (Strip& strip : next) {
+      const Piece& piece = strip.piece;
       const int x = piece.planes.begin;
       const Range spanned = piece.is_seam() ? Range{x - stages, x + stages} : piece.planes;
       // With two strips for each thread, a quick one can make up for a slow or late one.
-      const int wanted = (threads > 1 ? 2 * threads : 1) / static_cast<int>(pieces.size());
+      const int wanted = (threads > 1 ? int(knob("STRIPS", 2) * threads) : 1) / static_cast<int>(next.size());
       rows.push_back(cut_rows(awake, spanned, stages, most_lines, wanted));
       most_cuts = std::max(most_cuts, rows.back().size());
-      next.push_back({.piece = piece, .fronts_before = all_fronts});
-      all_fronts += piece.fronts(stages).size();
+      strip.fronts_before = std::exchange(fronts, fronts + piece.fronts(stages).size());
     }
-    fronts = std::max(fronts, all_fronts);
-    std::vector<Strip> strips;
     for (std::size_t n = 1; n < most_cuts; ++n) {
-      for (std::size_t i = 0; i < pieces.size(); ++i) {
+      for (std::size_t i = 0; i < next.size(); ++i) {
         if (n >= rows[i].size()) continue;
         next[i].rows = {rows[i][n - 1], rows[i][n]};
         strips.push_back(next[i]);
         next[i].below = strips.size() - 1;
       }
     }
-    return strips;
+    return next;
   };
-  std::vector<Piece> slabs{{awake.planes()}};
-  std::vector<Piece> seams;
+  std::vector<Strip> slabs{{.piece = {awake.planes()}}};
   for (int cut = 0; cut < std::ssize(planes); ++cut) {
-    const int x = planes[cut];
-    slabs.back().upper_cut = cut;
-    slabs.back().planes.end = x;
-    slabs.push_back({{x, awake.planes().end}, cut});
-    seams.push_back({{x, x + 1}, cut, cut});
+    slabs.back().piece.upper_cut = cut;
+    slabs.back().piece.planes.end = planes[cut];
+    slabs.push_back({.piece = {{planes[cut], awake.planes().end}, cut}});
   }
-  of_slabs = strips_of(slabs);
-  of_seams = strips_of(seams);
+  slabs = add_strips(std::move(slabs));
+  std::vector<Strip> seams;
+  for (int cut = 0; cut < std::ssize(planes); ++cut) {
+    seams.push_back({.piece = {{planes[cut], planes[cut] + 1}, cut, cut},
+                     .after = {slabs[cut].below, slabs[cut + 1].below}});
+  }
+  for (const Strip& seam : add_strips(std::move(seams))) ends.push_back({seam.below, seam.after[1]});
 }
 
 }  // namespace adhex::model

@@ -3,13 +3,14 @@
 //
 // Along x they are cut into slabs of equal work, which depend on each other in no way. For that, a
 // slab draws back from each cut by one plane at every step. The wedge that is left round a cut is a
-// seam, and is computed after the slabs.
+// seam, and is computed after the slabs on both its sides.
 //
 // Along y each slab and seam is cut into strips. With every step, a strip lies one row lower. So it
 // needs only that the strip below it is a plane further on, and strips form a pipeline.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -41,7 +42,8 @@ struct Piece {
 struct Strip {
   Piece piece;
   Range rows;                ///< At the first stage.
-  std::optional<int> below;  ///< The strip that it follows, in the same list.
+  std::optional<int> below;  ///< The strip that it follows.
+  std::array<std::optional<int>, 2> after;  ///< For a seam: the last strips of its two slabs.
   int fronts_before = 0;     ///< Of the other pieces that come before its own.
 };
 
@@ -52,9 +54,10 @@ struct Cuts {
 
   std::vector<int> planes;  ///< The first of each slab that has a cut below it.
   /// In the order in which they are to begin.
-  std::vector<Strip> of_slabs;
-  std::vector<Strip> of_seams;
-  int fronts = 0;  ///< Of all slabs, or of all seams if that is more.
+  std::vector<Strip> strips;
+  /// For each cut: the last strips of its seam, and of the slab above.
+  std::vector<std::array<std::optional<int>, 2>> ends;
+  int fronts = 0;  ///< Of all pieces.
 };
 
 }  // namespace adhex::model

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "base/pipeline.hpp"
+#include "base/crew.hpp"
 #include "model/kernel/slice.hpp"
 
 namespace adhex::model {
@@ -14,7 +14,7 @@ void share_planes(Range planes, std::ptrdiff_t lines, const auto& visit) {
   constexpr std::ptrdiff_t most_parts = 16;
   const int parts =
       static_cast<int>(std::clamp<std::ptrdiff_t>(lines / least_lines, 1, most_parts));
-  Pipeline::run(parts, [&](Pipeline& /*unused*/, int part) {
+  share_parts(parts, [&](int part) {
     const auto first = [&](int n) { return planes.begin + planes.size() * n / parts; };
     for (int x = first(part); x < first(part + 1); ++x) visit(x);
   });

@@ -67,7 +67,7 @@ Rings::Rings(const Rows& rows, const Selection& awake, const Arrays& arrays, con
   const std::size_t margin = reverse && !rows.thin(0) ? 2 * largest_plane : 0;
   size += 2 * margin;
   // A thread's own stays in its cache, but a lean block has no memory for one on every thread.
-  double* next = (is_lean ? lent_.borrow(size) : scratch(Scratch::rings, size)) + margin;
+  double* next = lent_.borrow(size, !is_lean) + margin;
   for (Ring* ring : used) ring->first = std::exchange(next, next + ring->size * ring->planes);
   carries_ = next;
 }

@@ -48,7 +48,6 @@ class Rings {
     Box taped;        ///< The cells that it has.
   };
 
-  /// It may take this thread's scratch, until the next Rings do.
   Rings(const Rows& rows, const Selection& awake, const Arrays& arrays, const Reach& reach);
 
   /// The lines that a wavefront keeps here for each line of a slice.

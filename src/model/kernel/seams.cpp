@@ -49,20 +49,17 @@ PlaneSums Seams::cell_sums(const Piece& piece, int x) const {
   return waits ? rooms_[*piece.lower_cut].waiting : own_sums(x);
 }
 
-Parity Seams::add_waiting_sums() const {
+Parity Seams::add_waiting_sums(int cut) const {
+  const PlaneSums waiting = rooms_[cut].waiting;
+  const int x = cuts_[cut] + stages_;
   Parity changes = 0;
-  for (std::size_t cut = 0; cut < cuts_.size(); ++cut) {
-    const PlaneSums waiting = rooms_[cut].waiting;
-    if (waiting.stride == 0) continue;
-    const int x = cuts_[cut] + stages_;
-    for (int field = 0; field < arrays_.sum_fields(); ++field) {
-      const double* const parts = waiting.first + field * waiting.stride;
-      double* const sums = own_sums(x).first + field * arrays_.stride;
-      for (const Line& line : awake_.list(x).all()) {
-        for (std::size_t at = line.at.here; at < line.at.here + line_width; ++at) {
-          changes ^= std::bit_cast<Parity>(parts[at]);
-          replace(sums[at], sums[at] + parts[at], changes);
-        }
+  for (int field = 0; waiting.stride > 0 && field < arrays_.sum_fields(); ++field) {
+    const double* const parts = waiting.first + field * waiting.stride;
+    double* const sums = own_sums(x).first + field * arrays_.stride;
+    for (const Line& line : awake_.list(x).all()) {
+      for (std::size_t at = line.at.here; at < line.at.here + line_width; ++at) {
+        changes ^= std::bit_cast<Parity>(parts[at]);
+        replace(sums[at], sums[at] + parts[at], changes);
       }
     }
   }

@@ -27,8 +27,8 @@ class Seams {
   /// Where the piece's plane x adds its elements' sums for its own cells. A cell first takes those
   /// of the plane below it, so the first plane above a seam has to wait.
   PlaneSums cell_sums(const Piece& piece, int x) const;
-  /// After the seams. Returns the change of the sums' parity.
-  Parity add_waiting_sums() const;
+  /// After the cut's seam and slabs. Returns the change of the sums' parity.
+  Parity add_waiting_sums(int cut) const;
 
  private:
   struct Room {

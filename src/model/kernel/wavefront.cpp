@@ -1,13 +1,14 @@
 #include "model/kernel/wavefront.hpp"
 
 #include <unistd.h>
-#include <xmmintrin.h>
 
 #include <algorithm>
 #include <cstring>
+#include <memory>
 
+#include "base/crew.hpp"
 #include "base/error.hpp"
-#include "base/pipeline.hpp"
+#include "base/knob.hpp"
 #include "base/planted.hpp"
 #include "model/guarded.hpp"
 #include "model/scratch.hpp"
@@ -104,19 +105,21 @@ Cuts Wavefront::make_cuts(bool may_split) const {
   const std::ptrdiff_t worthwhile =
       awake_.packed_size() * stages() * arrays_.states / least_strip_work;
   const bool shares = worthwhile > 1 && awake_.planes().size() > 1;
-  const auto threads = shares ? std::min<std::ptrdiff_t>(worthwhile, Pipeline::deserved()) : 1;
+  const auto threads = shares ? std::min<std::ptrdiff_t>(worthwhile, Crew::deserved()) : 1;
   const Box& inner = (reverses() ? stages_.front() : stages_.back()).live;
   return {awake_, stages(),
           fitting_lines(arrays_, stages(), reverses() ? tape_ : TapedSteps{}, rows_.planes()),
           static_cast<int>(threads), may_split ? Range{inner.lo[0], inner.hi[0]} : Range{}};
 }
 
-Wavefront::Run Wavefront::begin_strip(const Strip& strip, int number, const Strip* next,
-                                      Parities& parities) const {
+Wavefront::Run Wavefront::begin_strip(int number, Parities& parities) const {
+  const Strip& strip = cuts_.strips[number];
+  const bool goes_on = number + 1 < strips() && cuts_.strips[number + 1].below == number;
   const std::size_t height = strip.rows.size() + (replays() > 0 ? 2 * replays() : 0);
   const std::size_t places = height * rows_.width();
   const std::size_t x_size = (stages() + replays()) * x_carries_size(places);
-  double* room = scratch(Scratch::tile, x_size + handed_size());
+  LentScratch lent(Scratch::tile);
+  double* room = lent.borrow(x_size + handed_size(), true);
   std::fill_n(room, x_size, 0);
   const Range planes = strip.piece.planes;
   const Rings::Reach reach{
@@ -129,8 +132,9 @@ Wavefront::Run Wavefront::begin_strip(const Strip& strip, int number, const Stri
       .taped = stages_.back().visited};
   return {strip,
           number,
-          next,
+          goes_on ? &cuts_.strips[number + 1] : nullptr,
           places,
+          std::move(lent),
           {room, x_size},
           room + x_size,
           Rings(rows_, awake_, arrays_, reach),
@@ -138,34 +142,39 @@ Wavefront::Run Wavefront::begin_strip(const Strip& strip, int number, const Stri
           {}};
 }
 
+/// A strip's steps are its fronts. In reverse each cut has one more stage, for its waiting sums.
+std::vector<Pipeline::Stage> Wavefront::pipeline() const {
+  const int head_start = knob("LEAD", 4);
+  std::vector<Pipeline::Stage> all;
+  for (const Strip& strip : cuts_.strips)
+    all.push_back({strip.piece.fronts(stages()).size(), strip.below, head_start, strip.after});
+  for (std::size_t cut = 0; reverses() && cut < cuts_.ends.size(); ++cut)
+    all.push_back({.after = cuts_.ends[cut]});
+  return all;
+}
+
 std::vector<Parities> Wavefront::for_each(const Visit& visit, const Visit& replay) const {
   std::vector<Parities> parities(strips());
+  std::vector<std::unique_ptr<Run>> runs(strips());
   Parity carried = 0;
-  int first_number = 0;
-  for (const std::span<const Strip> strips :
-       {std::span(cuts_.of_slabs), std::span(cuts_.of_seams)}) {
-    const auto count = static_cast<int>(strips.size());
-    if (count == 0) break;
-    Pipeline::run(count, [&](Pipeline& pipeline, int i) {
-      const bool goes_on = i + 1 < count && strips[i + 1].below == i;
-      Run run = begin_strip(strips[i], first_number + i, goes_on ? &strips[i + 1] : nullptr,
-                            parities[first_number + i]);
-      const Range fronts = run.piece.fronts(stages());
-      for (int front = fronts.begin - 2 * replays(); front < fronts.end; ++front) {
-        replay_front(run, front, replay);
-        if (front < fronts.begin) continue;
-        if (run.below) pipeline.follow(i, front, *run.below);
-        visit_front(run, front, visit);
-        pipeline.pass(i, front);
-        plant_flip("flip-between-planes", run.x_carries);
-      }
-      arrays_.rings->note(run.x_carries, run.carried);
-      merge_into(carried, total(run.carried) ^ run.rings.finish());
-      _mm_sfence();  // The tape's stores bypass the cache, and another thread may read them next.
-    });
-    first_number += count;
-  }
-  if (reverses() && strips() > 0) parities[0].accumulators.lanes[0] ^= seams_.add_waiting_sums();
+  Parity joined = 0;
+  share_stages(pipeline(), [&](int number, int step) {
+    if (number >= strips()) return merge_into(joined, seams_.add_waiting_sums(number - strips()));
+    // NOLINTNEXTLINE(modernize-make-unique): a Run can't be moved.
+    if (step == 0) runs[number].reset(new Run(begin_strip(number, parities[number])));
+    Run& run = *runs[number];
+    const Range fronts = run.piece.fronts(stages());
+    const int front = fronts.begin + step;
+    for (int ahead = step == 0 ? 2 * replays() : 0; ahead >= 0; --ahead)
+      replay_front(run, front - ahead, replay);
+    visit_front(run, front, visit);
+    plant_flip("flip-between-planes", run.x_carries);
+    if (front + 1 < fronts.end) return;
+    arrays_.rings->note(run.x_carries, run.carried);
+    merge_into(carried, total(run.carried) ^ run.rings.finish());
+    runs[number].reset();
+  });
+  if (reverses() && strips() > 0) parities[0].accumulators.lanes[0] ^= joined;
   check_parity("carries", carried);
   return parities;
 }
@@ -318,6 +327,13 @@ void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) c
                   slice.from_above + end * line_width};
   }
   if (slice.portion == Portion::cells) plant_flip("flip-at-a-seam", from_above);
+  if (knob("COUNT", 0)) {
+    auto& c = trace_count[reverses()];
+    long cells = 0;
+    for (const Line& l : slice.lines_in(slice.live)) cells += __builtin_popcount(l.cells & slice.live_lanes[l.z]);
+    c[0] += 1; c[1] += slice.live.size(); c[2] += cells; c[3] += run.piece.is_seam() ? slice.live.size() : 0;
+    c[4] += (takes || leaves) ? slice.live.size() : 0;
+  }
   visit(slice);
   if (contracts) {
     kernels.contract(arrays_, slice, seams_.cell_sums(run.piece, slice.x),

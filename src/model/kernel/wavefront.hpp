@@ -13,6 +13,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/pipeline.hpp"
 #include "model/kernel/cuts.hpp"
 #include "model/kernel/rings.hpp"
 #include "model/kernel/seams.hpp"
@@ -31,10 +32,10 @@ class Wavefront {
   Wavefront(const Rows& rows, const Selection& awake, const Arrays& arrays, Pass pass, Range steps,
             bool may_split = true, const TapedSteps& tape = {});
 
-  int strips() const { return static_cast<int>(cuts_.of_slabs.size() + cuts_.of_seams.size()); }
+  int strips() const { return static_cast<int>(cuts_.strips.size()); }
 
   /// Visits each slice that has lines, after those that it depends on. Slices of different strips
-  /// may be visited at the same time, by this thread's helpers. Returns the Parities of each strip.
+  /// may be visited at the same time, by this thread's crew. Returns the Parities of each strip.
   /// Throws halo::Corrupted if a value has changed while it waited for the next plane, strip or
   /// seam. `replay` takes a slice forwards, for the reverse pass.
   std::vector<Parities> for_each(const Visit& visit, const Visit& replay = {}) const;
@@ -48,11 +49,12 @@ class Wavefront {
     std::vector<std::uint8_t> live_lanes;
   };
 
-  /// One strip, and the scratch of the thread that runs it.
+  /// One strip, and what it carries from front to front.
   struct Run : Strip {
     int number;
     const Strip* next;  ///< Null unless this thread is likely to go on with it.
     std::size_t places;
+    LentScratch room;
     std::span<double> x_carries;  ///< Stage after stage, and then the replays.
     double* y_carries;
     Rings rings;
@@ -75,7 +77,8 @@ class Wavefront {
   Stage make_stage(int step, bool visits_all) const;
   std::vector<Stage> make_stages(Range steps) const;
   Cuts make_cuts(bool may_split) const;
-  Run begin_strip(const Strip& strip, int number, const Strip* next, Parities& parities) const;
+  Run begin_strip(int number, Parities& parities) const;
+  std::vector<Pipeline::Stage> pipeline() const;
   void replay_front(Run& run, int front, const Visit& visit) const;
   void visit_front(Run& run, int front, const Visit& visit) const;
   bool visit_stage(Run& run, int n, int x, const Lookahead& ahead, const Visit& visit) const;

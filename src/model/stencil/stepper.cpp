@@ -2,7 +2,7 @@
 
 #include <climits>
 
-#include "base/pipeline.hpp"
+#include "base/crew.hpp"
 
 namespace adhex::model::stencil {
 namespace {
@@ -28,7 +28,7 @@ std::vector<std::ptrdiff_t> tape_starts(const Layout& layout, int steps, std::pt
 void fill(std::span<double> values, double value) {
   constexpr std::ptrdiff_t part = 1 << 16;
   const std::ptrdiff_t size = std::ssize(values);
-  Pipeline::run(static_cast<int>(round_up(size, part) / part), [&](Pipeline& /*all*/, int number) {
+  share_parts(static_cast<int>(round_up(size, part) / part), [&](int number) {
     std::ranges::fill(values.subspan(number * part, std::min(part, size - number * part)), value);
   });
 }

@@ -49,7 +49,7 @@ void StencilStepper::reverse(Round round, std::span<const Sample> seeds) {
   const bool wide = !state_.has_plain_adjoint();
   const Windows windows(layout_, wavefront, taps_, seams_.data(), wide);
   std::vector<Parities> parities(wavefront.tiles());
-  wavefront.sweep([&](const Visit& visit) {
+  const auto step_back = [&](const Visit& visit) {
     const int stage = round.steps - 1 - visit.stage;
     Reverse reverse = reverse_at(round.first_step + stage, slot.values, windows, visit);
     reverse.parities = &parities[visit.tile];
@@ -59,7 +59,8 @@ void StencilStepper::reverse(Round round, std::span<const Sample> seeds) {
     const auto [begin, end] = reverse.gather.cells;
     reverse.parities->vector.lanes[0] ^= receivers_.add(
         stage, seeds, {begin, end}, reverse.adjoints[0], wide ? reverse.errors[0] : nullptr);
-  });
+  };
+  wavefront.sweep(step_back, windows.room());
   state_.parity(Vector::adjoint) ^= total(parities, &Parities::vector);
   accumulators_parity_ ^= total(parities, &Parities::accumulators);
   slot.check(total(parities, &Parities::tape));

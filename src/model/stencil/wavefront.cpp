@@ -1,15 +1,14 @@
 #include "model/stencil/wavefront.hpp"
 
-#include <immintrin.h>
-
-#include "base/pipeline.hpp"
+#include "base/crew.hpp"
+#include "model/scratch.hpp"
 
 namespace adhex::model::stencil {
 namespace {
 
 /// A signal between two threads can take as long as a thousand cells, and each tile starts this
 /// much later than the last.
-constexpr std::ptrdiff_t cells_between_marks = 2048;
+constexpr std::ptrdiff_t cells_in_a_step = 2048;
 constexpr std::ptrdiff_t shortest_tile = 512;
 /// A tile's planes that taps read, and four of other arrays, should have about this many cells.
 /// They then stay in the second-level cache.
@@ -40,7 +39,7 @@ std::ptrdiff_t stride_of_processor() { return __builtin_cpu_is("amd") ? 2 : 32; 
 Wavefront::Wavefront(const Layout& layout, int stages)
     : layout_(layout),
       stages_(stages),
-      tiles_(tile_count(layout, stages, Pipeline::runners())),
+      tiles_(tile_count(layout, stages, Crew::runners())),
       tile_length_(length_of_tiles(layout, stages, tiles_)),
       stride_(stride_of_processor()) {}
 
@@ -48,31 +47,32 @@ std::ptrdiff_t Wavefront::longest_tile(const Layout& layout, int stages) {
   return length_of_tiles(layout, stages, tile_count(layout, stages, 1));
 }
 
-void Wavefront::cross(std::ptrdiff_t tile, const auto& visit) const {
-  const Interval line =
-      Interval{0, tile_length_}.shifted(layout_.extent(stages_).line.begin + tile * tile_length_);
-  const std::ptrdiff_t end = layout_.planes() + (stages_ - 1) * layout_.plane_reach();
-  for (Interval front{0, stride_}; front.begin < end; front = front.shifted(stride_)) {
-    for (int stage = 0; stage < stages_; ++stage) {
-      const Interval planes =
-          front.shifted(-stage * layout_.plane_reach()).within({0, layout_.planes()});
-      for (std::ptrdiff_t plane = planes.begin; plane < planes.end; ++plane) {
-        visit(Visit{stage, tile, plane, line.shifted(-stage * layout_.reach())});
-      }
-    }
-  }
+/// The fronts come in turn, in each the stages, and in each of those the planes.
+Visit Wavefront::visit_of(std::ptrdiff_t tile, std::ptrdiff_t number) const {
+  const auto stage = static_cast<int>(number / stride_ % stages_);
+  const std::ptrdiff_t front = number / (stride_ * stages_) * stride_ + number % stride_;
+  const std::ptrdiff_t first = layout_.extent(stages_).line.begin + tile * tile_length_;
+  return {stage, tile, front - stage * layout_.plane_reach(),
+          Interval{0, tile_length_}.shifted(first - stage * layout_.reach())};
 }
 
-void Wavefront::sweep(const std::function<void(const Visit&)>& visit) const {
-  const auto batch = static_cast<int>(round_up(cells_between_marks, tile_length_) / tile_length_);
-  Pipeline::run(static_cast<int>(tiles_), [&](Pipeline& pipeline, int tile) {
-    int visits = 0;
-    cross(tile, [&](const Visit& next) {
-      if (visits % batch == 0) pipeline.follow(tile, visits / batch);
-      visit(next);
-      if (++visits % batch == 0) pipeline.pass(tile, visits / batch - 1);
-    });
-    _mm_sfence();  // The tape is written past the cache, and another thread may read it.
+void Wavefront::sweep(const std::function<void(const Visit&)>& visit, std::size_t room) const {
+  const std::ptrdiff_t fronts = layout_.planes() + (stages_ - 1) * layout_.plane_reach();
+  const std::ptrdiff_t visits = round_up(fronts, stride_) * stages_;
+  const std::ptrdiff_t batch = round_up(cells_in_a_step, tile_length_) / tile_length_;
+  const auto steps = static_cast<int>(round_up(visits, batch) / batch);
+  std::vector<Pipeline::Stage> stages(tiles_, {.steps = steps});
+  for (int tile = 1; tile < tiles_; ++tile) stages[tile].leader = tile - 1;
+  std::vector<std::optional<LentScratch>> lent(tiles_);
+  std::vector<double*> rooms(tiles_);
+  share_stages(stages, [&](int tile, int step) {
+    if (step == 0 && room > 0) rooms[tile] = lent[tile].emplace(Scratch::windows).borrow(room, true);
+    for (std::ptrdiff_t n = step * batch; n < std::min((step + 1) * batch, visits); ++n) {
+      Visit next = visit_of(tile, n);
+      next.room = rooms[tile];
+      if (next.plane >= 0 && next.plane < layout_.planes()) visit(next);
+    }
+    if (step + 1 == steps) lent[tile].reset();
   });
 }
 

@@ -20,6 +20,7 @@ struct Visit {
   std::ptrdiff_t tile;
   std::ptrdiff_t plane;
   Interval line;  ///< It may reach beyond the plane.
+  double* room = nullptr;  ///< The tile's own, from its first visit to its last.
 };
 
 class Wavefront {
@@ -33,11 +34,12 @@ class Wavefront {
   std::ptrdiff_t tiles() const { return tiles_; }
   std::ptrdiff_t tile_length() const { return tile_length_; }
 
-  /// `visit` may be called on several threads at once, but for a tile on only one.
-  void sweep(const std::function<void(const Visit&)>& visit) const;
+  /// `visit` may be called on several threads at once, but for a tile on only one. Each tile has
+  /// `room` for so many values.
+  void sweep(const std::function<void(const Visit&)>& visit, std::size_t room = 0) const;
 
  private:
-  void cross(std::ptrdiff_t tile, const auto& visit) const;
+  Visit visit_of(std::ptrdiff_t tile, std::ptrdiff_t number) const;
 
   const Layout& layout_;
   int stages_;

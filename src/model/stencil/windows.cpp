@@ -1,6 +1,5 @@
 #include "model/stencil/windows.hpp"
 
-#include "model/scratch.hpp"
 
 namespace adhex::model::stencil {
 
@@ -35,8 +34,7 @@ std::uint64_t Windows::bytes(const Layout& layout, int stages) {
 }
 
 double* Windows::at(const Visit& visit) const {
-  double* rings = scratch(Scratch::windows, 2 * to_errors());
-  return rings + (visit.stage * ring_ + visit.plane % ring_) * pitch_ + seam_;
+  return visit.room + (visit.stage * ring_ + visit.plane % ring_) * pitch_ + seam_;
 }
 
 double* Windows::seam(const Visit& visit) const {

@@ -1,6 +1,6 @@
 // Room for the adjoints of the stencil sums, from a step's pointwise part until its gather.
 //
-// On the thread that has a tile, each stage has a ring with a window for each plane that taps read.
+// In a tile's room, each stage has a ring with a window for each plane that taps read.
 // Before a window lie the last two reaches of the tile before, its seam, which that tile has left.
 // The values' rounding errors have rings and seams of their own.
 #pragma once
@@ -22,6 +22,7 @@ class Windows {
   /// For the seams and one thread's rings, with any tiles.
   static std::uint64_t bytes(const Layout& layout, int stages);
 
+  std::size_t room() const { return 2 * to_errors(); }
   double* at(const Visit& visit) const;
   std::ptrdiff_t to_errors() const { return wavefront_.stages() * ring_ * pitch_; }
   /// From a place in at(), to the mirrored taps of the cell that is gathered meanwhile.

@@ -7,7 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/numerics.hpp"
-#include "base/pipeline.hpp"
+#include "base/crew.hpp"
 #include "base/planted.hpp"
 #include "halo/unsound.hpp"
 #include "model/kernel/wavefront.hpp"
@@ -335,24 +335,24 @@ TEST(Strips, ChangeNeitherTheForwardBitsNorTheTranspose) {
   }
 }
 
-/// Gives each stage a thread of its own.
-class EagerHelpers : public Pipeline::Helpers {
+/// Has a block cut for some threads, of which some come.
+class TestCrew : public Crew {
  public:
-  EagerHelpers() { Pipeline::set_helpers(this); }
-  ~EagerHelpers() override { Pipeline::set_helpers(nullptr); }
-
-  int available() override { return 7; }
-  void offer(Pipeline& pipeline) override {
-    while (const auto stage = pipeline.take()) {
-      threads_.emplace_back([&pipeline, stage] {
+  TestCrew(int promised, int coming) : Crew(1 + coming), promised_(promised) {
+    join(this);
+    for (int i = 0; i < coming; ++i) {
+      threads_.emplace_back([this](const std::stop_token& stop) {
         const FlushSubnormals flush;
-        pipeline.run_stage(*stage);
+        for (; !stop.stop_requested(); std::this_thread::yield()) help([](const Patron&) {});
       });
     }
   }
-  void withdraw(Pipeline& /*pipeline*/) override { threads_.clear(); }
+  ~TestCrew() override { join(nullptr); }
 
  private:
+  int count_runners() override { return 1 + promised_; }
+
+  int promised_;
   std::vector<std::jthread> threads_;
 };
 
@@ -376,25 +376,11 @@ TEST(Strips, GiveTheSameBitsOnThreadsOfTheirOwn) {
     const Cells cells(grid, grid.box(), 4, {});
     const int strips_alone = strips_of(cells, Pass::forward);
     const Bits alone = all_bits();
-    const EagerHelpers helpers;
+    TestCrew crew(7, 7);
     ASSERT_GT(strips_of(cells, Pass::forward), strips_alone);
     EXPECT_TRUE(all_bits() == alone);
   }
 }
-
-/// Has a block cut for many threads, of which none comes.
-class AbsentHelpers : public Pipeline::Helpers {
- public:
-  explicit AbsentHelpers(int count) : count_(count) { Pipeline::set_helpers(this); }
-  ~AbsentHelpers() override { Pipeline::set_helpers(nullptr); }
-
-  int available() override { return count_; }
-  void offer(Pipeline& /*pipeline*/) override {}
-  void withdraw(Pipeline& /*pipeline*/) override {}
-
- private:
-  int count_;
-};
 
 TissueCase case_for_slabs(std::uint64_t seed) {
   const Grid grid{
@@ -420,7 +406,7 @@ TEST(Slabs, ChangeNoBit) {
       return bits;
     };
     const Bits alone = all_bits();
-    const AbsentHelpers helpers(static_cast<int>(1 + seed));
+    TestCrew crew(static_cast<int>(1 + seed), static_cast<int>(seed % 4));
     for (const bool lean : {false, true}) {
       given.lean = lean;
       EXPECT_TRUE(all_bits() == alone) << lean;
@@ -431,7 +417,7 @@ TEST(Slabs, ChangeNoBit) {
 TEST(Slabs, FindAFlipInWhatWaitsForASeam) {
   const TissueCase given = case_for_slabs(1);
   SteppedBlocks blocks(given);
-  const AbsentHelpers helpers(3);
+  TestCrew crew(3, 0);
   const PlantBug plant("flip-at-a-seam");
   EXPECT_THROW(blocks.forward(), halo::Corrupted);
 }

@@ -186,8 +186,8 @@ TEST(Helpers, RunLegsSideBySideAndTheTaskIsChargedForThem) {
   constexpr std::chrono::milliseconds nap(20);
   std::latch all_running(3);
   const Duration spent = run_alone(3, [&] {
-    EXPECT_EQ(Pipeline::runners(), 3);
-    Pipeline::run(3, [&](Pipeline&, int) {
+    EXPECT_EQ(Crew::runners(), 3);
+    share_parts(3, [&](int) {
       all_running.arrive_and_wait();
       std::this_thread::sleep_for(nap);
     });
@@ -204,7 +204,7 @@ TEST(Helpers, AreDeservedByATasksShareOfTheWork) {
   for (std::size_t i = 0; i < shares.size(); ++i) {
     const auto ask = [&, i] {
       all_running.arrive_and_wait();
-      deserved[i] = Pipeline::deserved();
+      deserved[i] = Crew::deserved();
       all_asked.arrive_and_wait();
     };
     pool.add({.work = ask, .share = shares[i]});
@@ -213,44 +213,87 @@ TEST(Helpers, AreDeservedByATasksShareOfTheWork) {
   EXPECT_EQ(deserved, (std::array{3, 1, 1, 1}));
 }
 
-TEST(Helpers, KeepEachLegBehindTheOneBefore) {
-  constexpr int stages = 9;
-  for (const int threads : {1, 4}) {
-    std::vector<int> visits(200);
+TEST(Helpers, KeepEachStageBehindItsLeaderAndAfterItsForerunners) {
+  constexpr int followers = 9;
+  constexpr int steps = 200;
+  std::vector<Pipeline::Stage> stages(followers + 2, {.steps = steps, .head_start = 3});
+  for (int stage = 1; stage < followers; ++stage) stages[stage].leader = stage - 1;
+  stages.back().after = {followers - 1, followers};
+  for (const int threads : {1, 2, 4}) {
+    std::vector<int> visits(steps);
+    int aside = 0;
     run_alone(threads, [&] {
-      Pipeline::run(stages, [&](Pipeline& pipeline, int stage) {
-        for (int mark = 0; mark < std::ssize(visits); ++mark) {
-          if (stage == 0 && mark % 50 == 0)
-            std::this_thread::sleep_for(std::chrono::milliseconds(2));
-          pipeline.follow(stage, mark);
-          EXPECT_EQ(visits[mark]++, stage);
-          pipeline.pass(stage, mark);
+      share_stages(stages, [&](int stage, int step) {
+        if (stage % 3 == 0 && step % 50 == 0)
+          std::this_thread::sleep_for(std::chrono::milliseconds(1));
+        if (stage < followers) {
+          EXPECT_EQ(visits[step]++, stage);
+        } else if (stage == followers) {
+          EXPECT_EQ(aside++, step);
+        } else {
+          EXPECT_EQ(visits.back() + aside++, followers + steps + step);
         }
       });
     });
-    EXPECT_THAT(visits, testing::Each(stages));
+    EXPECT_THAT(visits, testing::Each(followers));
+    EXPECT_EQ(aside, 2 * steps);
   }
 }
 
-TEST(Helpers, HandAFailureToTheTaskAndLeaveNoLegWaiting) {
+TEST(Helpers, LeaveAStageWhoseLeaderStallsForOtherWork) {
+  std::latch follower_has_begun(1);
+  std::latch other_work_is_done(1);
+  const std::vector<Pipeline::Stage> stages{{.steps = 2}, {.steps = 2, .leader = 0}};
+  Inbox<bool> finished;
+  ComputePool pool(2, [&](const Task&, Duration) { finished.put(true); });
+  const auto stall = [&](int stage, int step) {
+    if (stage == 0 && step == 1) other_work_is_done.wait();
+    if (stage == 1 && step == 0) follower_has_begun.count_down();
+  };
+  pool.add({.work = [&] { share_stages(stages, stall); }});
+  follower_has_begun.wait();
+  pool.add({.work = [&] { other_work_is_done.count_down(); }});
+  EXPECT_TRUE(finished.take() && finished.take());
+}
+
+TEST(Helpers, IncludeAThreadThatWaitsForItsOwnLastStage) {
+  std::latch first_has_two_threads(3);
+  std::latch second_has_two_threads(3);
+  const std::vector<Pipeline::Stage> two(2);
+  Inbox<bool> finished;
+  ComputePool pool(3, [&](const Task&, Duration) { finished.put(true); });
+  const auto first = [&](int stage, int /*step*/) {
+    first_has_two_threads.arrive_and_wait();
+    if (stage == 1) second_has_two_threads.arrive_and_wait();
+  };
+  const auto second = [&](int /*part*/) { second_has_two_threads.arrive_and_wait(); };
+  pool.add({.work = [&] { share_stages(two, first); }});
+  first_has_two_threads.arrive_and_wait();
+  pool.add({.work = [&] { share_parts(2, second); }});
+  EXPECT_TRUE(finished.take() && finished.take());
+}
+
+TEST(Helpers, HandTheFirstFailureToTheTaskAndDropWhatFollowsIt) {
   std::latch all_running(3);
-  const auto work = [&](Pipeline& pipeline, int stage) {
+  const std::vector<Pipeline::Stage> stages{{}, {}, {}, {.leader = 1}};
+  const auto work = [&](int stage, int /*step*/) {
+    ASSERT_LT(stage, 3);
     all_running.arrive_and_wait();
     if (stage == 1) throw std::bad_alloc();
-    pipeline.follow(stage, 0);
+    if (stage == 2) throw std::bad_cast();
   };
-  run_alone(3, [&] { EXPECT_THROW(Pipeline::run(3, work), std::bad_alloc); });
+  run_alone(3, [&] { EXPECT_THROW(share_stages(stages, work), std::bad_alloc); });
 }
 
 TEST(Helpers, AreReplacedWithATaskThatOutlastsThePatience) {
   Inbox<bool> running;
   std::latch gate(1);
-  const auto stick = [&](Pipeline&, int) {
+  const auto stick = [&](int) {
     running.put(true);
     gate.wait();
   };
   ComputePool pool(2, [](const Task&, Duration) {});
-  pool.add({.work = [&] { Pipeline::run(2, stick); }});
+  pool.add({.work = [&] { share_parts(2, stick); }});
   running.take();
   running.take();
   EXPECT_EQ(pool.age(Task().patience()).size(), 2U);

@@ -129,6 +129,15 @@ TEST(Prepare, OtherUnitsAreNamed) {
   EXPECT_THAT(cut(job_text()).notes, ::testing::IsEmpty());
 }
 
+TEST(Prepare, ARoundThatIsShortenedGetsANote) {
+  const auto with_rounds = [](int steps) {
+    return cut(job_text(fmt::format(R"({{"time": {{"round_steps": {}}}}})", steps)));
+  };
+  EXPECT_EQ(with_rounds(6).job.problem.round_steps, 4);
+  EXPECT_THAT(with_rounds(6).notes, ::testing::ElementsAre(HasSubstr("lowered from 6 to 4")));
+  EXPECT_THAT(with_rounds(4).notes, ::testing::IsEmpty());
+}
+
 std::string fit_text(const std::string& table) {
   return job_text(R"({"kind": "fit", "fit": )" + table + "}");
 }
