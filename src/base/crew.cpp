@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/knob.hpp"
 #include "base/polling.hpp"
 
 namespace adhex {
@@ -40,7 +39,8 @@ bool soon(const auto& happens) {
 void share_parts(int parts, const std::function<void(int part)>& work) {
   if (parts == 1) return work(0);
   const std::vector<Pipeline::Stage, Recycling<Pipeline::Stage>> stages(parts);
-  Crew::run(stages, [&](int stage, int /*step*/) { work(stage); }, false);
+  Crew::run(
+      stages, [&](int stage, int /*step*/) { work(stage); }, false);
 }
 
 void share_stages(std::span<const Pipeline::Stage> stages, const Pipeline::Work& work) {
@@ -84,11 +84,7 @@ void Crew::run(std::span<const Pipeline::Stage> stages, const Pipeline::Work& wo
   desk.worked = {};
   desk.is_given_up = desk.has_ended = false;
   own.crew->notices_[*number].job = static_cast<std::uint32_t>(own.patron.job);
-  if (!own.is_in_stage) mark("shared");
   own.crew->see_through(*number, lock, helps_others);
-  if (!own.is_in_stage) mark(own.patron.share > 0.06 ? "heavy" : "light");
-  if (!own.is_in_stage) trace_wall[helps_others] += std::chrono::duration<double>(Clock::now() - start).count();
-  if (helps_others) trace_stage_work += std::chrono::duration<double>(desk.worked).count();
   own.borrowed = borrowed_before + desk.worked - (Clock::now() - start);
   lock.unlock();
   desk.is_taken = false;
@@ -178,7 +174,8 @@ int Crew::post(int desk) {
   Desk& shared = desks_[desk];
   const auto [ready, running, share_left] = shared.pipeline->survey();
   const double left = std::max(shared.patron.share, least_share) * share_left;
-  const auto need = static_cast<float>(ready == 0 || shared.is_given_up ? 0 : left / (running + .5));
+  const auto need =
+      static_cast<float>(ready == 0 || shared.is_given_up ? 0 : left / (running + .5));
   if (notices_[desk].need != need) notices_[desk].need = need;
   if (ready == 0 && running == 0) shared.has_ended = true;
   if (ready > 0 || shared.has_ended) shared.changed.notify_one();

@@ -4,8 +4,8 @@
 #include <bit>
 #include <utility>
 
-#include "base/error.hpp"
 #include "base/crew.hpp"
+#include "base/error.hpp"
 
 namespace adhex::model {
 namespace {

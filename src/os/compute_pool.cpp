@@ -8,7 +8,6 @@
 #include <cmath>
 
 #include "base/first_touch.hpp"
-#include "base/knob.hpp"
 #include "base/numerics.hpp"
 #include "base/polling.hpp"
 #include "os/crash_note.hpp"
@@ -155,7 +154,7 @@ int ComputePool::count_runners() {
 /// A task that is only a little longer than the others would gain less than its cuts cost.
 int ComputePool::count_deserved() {
   constexpr double slack = 0.2;
-  const auto by_work = static_cast<int>(std::ceil(knob("FACTOR", 1) * patron().share * size_ / busy_jobs - slack));
+  const auto by_work = static_cast<int>(std::ceil(patron().share * size_ / busy_jobs - slack));
   return std::max({size_ / unfinished_, unfinished_ <= 2 * size_ ? by_work : 1, 1});
 }
 
@@ -249,9 +248,7 @@ Duration ComputePool::run_task(Thread& self, Task task, TaskQueues& waiting) {
   const auto start = Clock::now() + borrowed();
   const InJob in_job(task.group);
   work_for({task.group, task.share, task.patience()});
-  mark(task.share > 0.06 ? "heavy" : "light");
   task.work();
-  mark("shared");
   const auto spent = std::chrono::ceil<Duration>(Clock::now() + borrowed() - start);
   --unfinished_;  // Before its successor can be added.
   Sequel sequel = task.then ? task.then(spent) : Sequel();

@@ -5,9 +5,9 @@
 #include <atomic>
 #include <mutex>
 #include <optional>
+#include <tuple>
 #include <vector>
 
-#include "base/knob.hpp"
 #include "protocol/host.hpp"
 
 namespace adhex::os {
@@ -19,7 +19,7 @@ class TaskQueues {
   /// To the queue of the thread that it names, or else to the shared one.
   void push(Task&& task);
   /// From the shared queue, or else the thread's own, or else the longest. Within one, the task of
-  /// lowest rank comes first, and equal ranks in their order of arrival.
+  /// lowest rank comes first, then the one with the largest share, and then the first to arrive.
   std::optional<Task> pop(int thread);
   bool empty() const;
 
@@ -30,8 +30,8 @@ class TaskQueues {
     Task task;
 
     bool operator<(const Entry& other) const {
-      return std::tuple(other.rank, knob("LPT", 1) * -other.task.share, other.arrival) <
-             std::tuple(rank, knob("LPT", 1) * -task.share, arrival);
+      return std::tuple(other.rank, -other.task.share, other.arrival) <
+             std::tuple(rank, -task.share, arrival);
     }
   };
   struct alignas(64) Queue {

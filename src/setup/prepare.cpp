@@ -1,5 +1,4 @@
 #include "setup/prepare.hpp"
-#include "base/knob.hpp"
 
 #include <fmt/ranges.h>
 
@@ -114,7 +113,6 @@ class Preparation {
 
   Index own_blocks() const {
     const int radius = equation_of(job_.problem).info().radius;
-    if (const int b = knob("BLOCKS", 0)) return {b / 10000, b / 100 % 100, b % 100};
     return file_.grid.blocks.value_or(default_blocks(job_.problem.grid.shape, radius));
   }
 
@@ -143,7 +141,6 @@ class Preparation {
       check_partition(problem.partition());
     }
     problem.round_steps = file_.time.round_steps.value_or(default_round_steps(problem));
-    if (knob("K", 0)) problem.round_steps = knob("K", 0);
     if (is_heart_tissue()) hints_ = hints_on_units(problem.grid, file_.time);
   }
 

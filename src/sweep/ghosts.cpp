@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <mutex>
 
-#include "base/hash.hpp"
 #include "base/crew.hpp"
+#include "base/hash.hpp"
 #include "base/planted.hpp"
 #include "model/grain.hpp"
 #include "sweep/in_transit.hpp"

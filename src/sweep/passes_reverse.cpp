@@ -1,7 +1,6 @@
 // The reverse pass, and the recomputation that goes on beside it.
 #include <algorithm>
 
-#include "base/knob.hpp"
 #include "sweep/passes.hpp"
 #include "sweep/seeds.hpp"
 
@@ -97,7 +96,6 @@ Routine Passes::recompute_until_reversible(int round) {
     if (action_ && action_->kind == Kind::reverse) co_await begin_recomputing();
   }
   while (recorded_.empty()) co_await recompute();
-  if (knob("EVEN", 1) && !context_.is_spread && can_recompute()) co_await recompute();
   while (can_recompute()) {
     bool adjoints_have_come = false;
     co_await ghosts_.wait_for_either(Pass::reverse, Pass::recomputation, adjoints_have_come);

@@ -69,18 +69,6 @@ BlockTasks::BlockTasks(Host& host, JobId job, const Setup& setup, Listeners list
     by_id_.back() = &member;
   }
   choose_threads(problem);
-  rounds_ = problem.rounds();
-}
-BlockTasks::~BlockTasks() {
-  if (!knob("TRACE", 0)) return;
-  FILE* f = fopen("/tmp/chain.txt", "a");
-  for (int p : {0, 1, 2, 3, 4}) {
-    auto& c = trace_chain[p];
-    if (p % 2 == 0) fprintf(f, "[%.1f w%.0f]", trace_last[p] - trace_first[p], trace_work[p]);
-    else fprintf(f, " %.1f w%.0f q%.1f s%.1f p%.1f st%.1f/%.0f ", trace_last[p] - trace_first[p], trace_work[p], c[0], c[1], c[2], c[3], c[4]);
-  }
-  if (knob("COUNT", 0)) for (auto& c : trace_count) fprintf(f, "\n lines/slice %.0f lanes %.3e cells %.3e seam %.2f joined %.2f", 1. * c[1] / c[0], 8. * c[1], 1. * c[2], 1. * c[3] / c[1], 1. * c[4] / c[1]);
-  fclose(f);
 }
 
 /// Blocks that are close go to one thread, so that most of their messages stay on its core.
@@ -145,7 +133,6 @@ std::int64_t BlockTasks::rank_of(Member& member) {
 }
 
 Task BlockTasks::task_of(Member& member) {
-  member.ready_at = trace_now();
   if (const auto next = std::exchange(member.next, {})) outbox_.expect(member.sender, *next);
   return {.work = [this, &member] { work(member); },
           .group = job_,
@@ -160,10 +147,6 @@ Task BlockTasks::task_of(Member& member) {
 }
 
 void BlockTasks::work(Member& member) const {
-  trace_start = trace_now();
-  trace_wall[0] = trace_wall[1] = trace_stage_work = 0;
-  const int tick = member.block->context().tick;
-  member.phase = tick == 0 ? 0 : tick < rounds_ ? 1 : tick == rounds_ ? 2 : tick < 2 * rounds_ ? 3 : 4;
   try {
     {
       const std::lock_guard lock(member.mutex);
@@ -180,7 +163,6 @@ void BlockTasks::work(Member& member) const {
   }
 }
 
-thread_local const Chain* own_chain;
 BlockTasks::Outgoing BlockTasks::hand_over(const sweep::Await& await, std::vector<Task>& woken) {
   Outgoing outgoing;
   for (sweep::Transfer* transfer : await.fresh) {
@@ -203,7 +185,6 @@ BlockTasks::Outgoing BlockTasks::hand_over(const sweep::Await& await, std::vecto
       target->mailboxes[lane].accept(std::move(message));
       if (!target->wake()) continue;
       lock.unlock();
-      target->chain = *own_chain;
       woken.push_back(task_of(*target));
     }
     transfer->out.clear();
@@ -213,22 +194,6 @@ BlockTasks::Outgoing BlockTasks::hand_over(const sweep::Await& await, std::vecto
 
 Sequel BlockTasks::end_task(Member& member, Duration took) {
   Sequel sequel;
-  own_chain = &member.chain;
-  if (knob("TRACE", 0)) {
-    const int p = member.phase;
-    auto& c = member.chain[p];
-    const double now = trace_now();
-    c[0] += trace_start - member.ready_at;
-    c[1] += now - trace_start - trace_wall[0] - trace_wall[1];
-    c[2] += trace_wall[0];
-    c[3] += trace_wall[1];
-    c[4] += trace_stage_work;
-    const std::lock_guard lock(trace_mutex);
-    trace_work[p] += seconds(took);
-    if (trace_first[p] == 0) trace_first[p] = trace_start;
-    trace_last[p] = now;
-    trace_chain[p] = c;
-  }
   const auto* await = std::get_if<sweep::Await*>(member.stop.request);
   Outgoing outgoing;
   if (await != nullptr) outgoing = hand_over(**await, sequel.tasks);

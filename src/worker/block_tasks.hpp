@@ -12,7 +12,6 @@
 #include <mutex>
 #include <optional>
 
-#include "base/knob.hpp"
 #include "protocol/orders.hpp"
 #include "sweep/block.hpp"
 #include "worker/mailbox.hpp"
@@ -56,7 +55,6 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
 
   BlockTasks(Host& host, JobId job, const Setup& setup, Listeners listeners);
 
-  ~BlockTasks();
   /// Even of those with no message for another node. Call it before any block starts.
   void tell_of_every_exchange() { tells_of_exchanges_ = true; }
 
@@ -99,9 +97,6 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
     sweep::Block* block = nullptr;
     Stop stop;
     std::int64_t tasks = 0;
-    Chain chain{};
-    double ready_at = 0;
-    int phase = 0;
     bool fills_idle_time = false;      ///< Its last wait was ended by the `idle_lane` alone.
     std::optional<Outbox::Turn> next;  ///< The exchange after the one that ended its last wait.
     Outbox::Sender sender;
@@ -135,7 +130,6 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
   std::vector<Member*> by_id_;
   Outbox outbox_;
   bool tells_of_exchanges_ = false;
-  int rounds_ = 0;
   const bool is_alone_;                 ///< The job has no other node.
   std::atomic<std::int64_t> load_ = 0;  ///< Of all members.
   std::atomic<std::int64_t> idle_time_tasks_ = 0;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/fingerprint.hpp"
 #include "base/crew.hpp"
+#include "base/fingerprint.hpp"
 #include "halo/unsound.hpp"
 
 namespace adhex::worker {

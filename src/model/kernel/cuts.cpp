@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/knob.hpp"
-
 namespace adhex::model {
 namespace {
 
@@ -53,7 +51,7 @@ std::vector<int> cut_rows(const Selection& awake, Range planes, int stages, int 
 }  // namespace
 
 Cuts::Cuts(const Selection& awake, int stages, int most_lines, int threads, Range inner)
-    : planes(cut_planes(awake, stages, int(std::ceil(threads * knob("SLABS", 1))), inner)) {
+    : planes(cut_planes(awake, stages, threads, inner)) {
   // All pieces' first strips come first, so that threads seldom have to follow each other. It
   // returns a strip for each piece, whose `below` is the piece's last.
   const auto add_strips = [&](std::vector<Strip> next) {
@@ -63,8 +61,7 @@ Cuts::Cuts(const Selection& awake, int stages, int most_lines, int threads, Rang
       const Piece& piece = strip.piece;
       const int x = piece.planes.begin;
       const Range spanned = piece.is_seam() ? Range{x - stages, x + stages} : piece.planes;
-      // With two strips for each thread, a quick one can make up for a slow or late one.
-      const int wanted = (threads > 1 ? int(knob("STRIPS", 2) * threads) : 1) / static_cast<int>(next.size());
+      const int wanted = (threads + std::ssize(next) - 1) / std::ssize(next);
       rows.push_back(cut_rows(awake, spanned, stages, most_lines, wanted));
       most_cuts = std::max(most_cuts, rows.back().size());
       strip.fronts_before = std::exchange(fronts, fronts + piece.fronts(stages).size());
@@ -91,7 +88,8 @@ Cuts::Cuts(const Selection& awake, int stages, int most_lines, int threads, Rang
     seams.push_back({.piece = {{planes[cut], planes[cut] + 1}, cut, cut},
                      .after = {slabs[cut].below, slabs[cut + 1].below}});
   }
-  for (const Strip& seam : add_strips(std::move(seams))) ends.push_back({seam.below, seam.after[1]});
+  for (const Strip& seam : add_strips(std::move(seams)))
+    ends.push_back({seam.below, seam.after[1]});
 }
 
 }  // namespace adhex::model

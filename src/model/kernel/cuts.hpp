@@ -41,10 +41,10 @@ struct Piece {
 
 struct Strip {
   Piece piece;
-  Range rows;                ///< At the first stage.
-  std::optional<int> below;  ///< The strip that it follows.
+  Range rows;                               ///< At the first stage.
+  std::optional<int> below;                 ///< The strip that it follows.
   std::array<std::optional<int>, 2> after;  ///< For a seam: the last strips of its two slabs.
-  int fronts_before = 0;     ///< Of the other pieces that come before its own.
+  int fronts_before = 0;                    ///< Of the other pieces that come before its own.
 };
 
 struct Cuts {

@@ -8,7 +8,6 @@
 
 #include "base/crew.hpp"
 #include "base/error.hpp"
-#include "base/knob.hpp"
 #include "base/planted.hpp"
 #include "model/guarded.hpp"
 #include "model/scratch.hpp"
@@ -144,7 +143,7 @@ Wavefront::Run Wavefront::begin_strip(int number, Parities& parities) const {
 
 /// A strip's steps are its fronts. In reverse each cut has one more stage, for its waiting sums.
 std::vector<Pipeline::Stage> Wavefront::pipeline() const {
-  const int head_start = knob("LEAD", 4);
+  constexpr int head_start = 4;
   std::vector<Pipeline::Stage> all;
   for (const Strip& strip : cuts_.strips)
     all.push_back({strip.piece.fronts(stages()).size(), strip.below, head_start, strip.after});
@@ -327,13 +326,6 @@ void Wavefront::visit_slice(Run& run, int n, Slice& slice, const Visit& visit) c
                   slice.from_above + end * line_width};
   }
   if (slice.portion == Portion::cells) plant_flip("flip-at-a-seam", from_above);
-  if (knob("COUNT", 0)) {
-    auto& c = trace_count[reverses()];
-    long cells = 0;
-    for (const Line& l : slice.lines_in(slice.live)) cells += __builtin_popcount(l.cells & slice.live_lanes[l.z]);
-    c[0] += 1; c[1] += slice.live.size(); c[2] += cells; c[3] += run.piece.is_seam() ? slice.live.size() : 0;
-    c[4] += (takes || leaves) ? slice.live.size() : 0;
-  }
   visit(slice);
   if (contracts) {
     kernels.contract(arrays_, slice, seams_.cell_sums(run.piece, slice.x),

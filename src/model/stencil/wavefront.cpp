@@ -66,7 +66,8 @@ void Wavefront::sweep(const std::function<void(const Visit&)>& visit, std::size_
   std::vector<std::optional<LentScratch>> lent(tiles_);
   std::vector<double*> rooms(tiles_);
   share_stages(stages, [&](int tile, int step) {
-    if (step == 0 && room > 0) rooms[tile] = lent[tile].emplace(Scratch::windows).borrow(room, true);
+    if (step == 0 && room > 0)
+      rooms[tile] = lent[tile].emplace(Scratch::windows).borrow(room, true);
     for (std::ptrdiff_t n = step * batch; n < std::min((step + 1) * batch, visits); ++n) {
       Visit next = visit_of(tile, n);
       next.room = rooms[tile];

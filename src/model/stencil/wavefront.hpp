@@ -19,7 +19,7 @@ struct Visit {
   int stage;
   std::ptrdiff_t tile;
   std::ptrdiff_t plane;
-  Interval line;  ///< It may reach beyond the plane.
+  Interval line;           ///< It may reach beyond the plane.
   double* room = nullptr;  ///< The tile's own, from its first visit to its last.
 };
 

@@ -1,6 +1,5 @@
 #include "model/stencil/windows.hpp"
 
-
 namespace adhex::model::stencil {
 
 Windows::Windows(const Layout& layout, const Wavefront& wavefront, std::span<const Tap> taps,

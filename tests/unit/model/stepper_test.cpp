@@ -5,9 +5,9 @@
 #include <cmath>
 #include <thread>
 
+#include "base/crew.hpp"
 #include "base/error.hpp"
 #include "base/numerics.hpp"
-#include "base/crew.hpp"
 #include "base/planted.hpp"
 #include "halo/unsound.hpp"
 #include "model/kernel/wavefront.hpp"
