@@ -113,7 +113,8 @@ class Preparation {
 
   Index own_blocks() const {
     const int radius = equation_of(job_.problem).info().radius;
-    return file_.grid.blocks.value_or(default_blocks(job_.problem.grid.shape, radius));
+    const Filling filling = file_.grid.mask ? Filling::masked : Filling::solid;
+    return file_.grid.blocks.value_or(default_blocks(job_.problem.grid.shape, radius, filling));
   }
 
   bool needs_all_cells() const {

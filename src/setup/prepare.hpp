@@ -46,11 +46,13 @@ struct PreparedWhole : Prepared {
 /// The whole grid as one block, whatever `blocks` says.
 PreparedWhole prepare_whole(const JobFile& file);
 
+enum class Filling : std::uint8_t { solid, masked };
+
 /// The partition of a job that names none. It depends on the grid alone, never on the cluster.
-Index default_blocks(const Index& shape);
+Index default_blocks(const Index& shape, Filling filling = Filling::solid);
 
 /// The same for an equation whose stencil reaches `radius` cells.
-Index default_blocks(const Index& shape, int radius);
+Index default_blocks(const Index& shape, int radius, Filling filling = Filling::solid);
 
 /// The k of a job that names none: the equation's own, lowered for very small blocks.
 int default_round_steps(const model::Problem& problem);

@@ -122,9 +122,10 @@ std::vector<model::BlockInfo> solid_blocks(const model::Problem& problem) {
   return blocks;
 }
 
-Index default_blocks(const Index& shape) {
+Index default_blocks(const Index& shape, Filling filling) {
   // Large blocks spend less on ghosts, and many blocks spread over more cores. So the sides are
-  // the largest that still leave enough blocks, and larger grids ask for more of those.
+  // the largest that still leave enough blocks, and larger grids ask for more of those. Under a
+  // mask, few of them have most of the tissue, so it asks for twice as many.
   struct Choice {
     Index sides;
     std::size_t fewest_blocks;
@@ -146,13 +147,14 @@ Index default_blocks(const Index& shape) {
   const bool sheet = std::ranges::min(shape) == 1;
   for (const Choice& choice : sheet ? std::span<const Choice>(sheets) : solids) {
     for (int axis = 0; axis < 3; ++axis) counts[axis] = parts(shape[axis], choice.sides[axis]);
-    if (Box{{}, counts}.size() >= choice.fewest_blocks) break;
+    if (Box{{}, counts}.size() >= (filling == Filling::masked ? 2 : 1) * choice.fewest_blocks)
+      break;
   }
   return counts;
 }
 
-Index default_blocks(const Index& shape, int radius) {
-  if (radius == 1) return default_blocks(shape);
+Index default_blocks(const Index& shape, int radius, Filling filling) {
+  if (radius == 1) return default_blocks(shape, filling);
   // A wide stencil's ghosts cost so much that its blocks are large, and threads share each one.
   // Ghosts along z cost the most, since they lie in short runs.
   const std::size_t most_cells = std::ranges::min(shape) == 1 ? 1 << 17 : 1 << 21;

@@ -385,6 +385,8 @@ TEST(Prepare, DefaultBlocksGrowWithTheGrid) {
   EXPECT_EQ(default_blocks({128, 128, 64}), (Index{2, 2, 1}));
   EXPECT_EQ(default_blocks({256, 256, 128}), (Index{4, 4, 1}));
   EXPECT_EQ(default_blocks({1024, 1024, 512}), (Index{8, 8, 8}));
+  EXPECT_EQ(default_blocks({448, 410, 410}), (Index{5, 4, 3}));
+  EXPECT_EQ(default_blocks({448, 410, 410}, Filling::masked), (Index{7, 6, 3}));
   EXPECT_EQ(default_blocks({512, 1, 256}), (Index{4, 1, 2}));
   for (const Index shape :
        {Index{4096, 4096, 4096}, {65536, 65536, 1}, {65536, 65536, 16}, {65536, 2, 2}}) {
