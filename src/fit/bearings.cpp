@@ -68,8 +68,7 @@ void for_each_bearing(const Values& times, const std::vector<std::string>& fibre
                       const Cells& cells, const Registers& registers, const auto& visit) {
   std::vector<const Values*> fibres;
   for (const std::string& name : fibre_names) fibres.push_back(&registers.read(name));
-  cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
-    const Point s = slope_at(cell, times, cells);
+  for_each_slope(times, cells, [&](Index cell, std::size_t i, const Point& s) {
     if (!(dot(s, s) > 0)) return;
     Point fibre{};
     for (std::size_t axis = 0; axis < fibres.size(); ++axis) fibre.at(axis) = (*fibres[axis])[i];

@@ -100,7 +100,8 @@ class Block {
     for (const std::uint32_t end : ends) {
       ExactSum sum;
       for (const std::uint32_t i : std::span(cells).subspan(first, end - first)) {
-        sum.add(factors == nullptr ? values[i] : values[i] * (*factors)[i]);
+        const double term = factors == nullptr ? values[i] : values[i] * (*factors)[i];
+        if (term != 0) sum.add(term);  // Most sums count a few marked cells.
       }
       sums.push_back(sum);
       sums.push_back(ExactSum(end - first));
@@ -282,12 +283,13 @@ class Block {
 
   Sums operator()(const SquareLeadSlopes& op) {
     Values& squares = write(op.into);
-    cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
-      if (op.field) {
-        const Point slope = slope_at(cell, padded_.at(*op.field), cells_);
+    if (op.field) {
+      for_each_slope(padded_.at(*op.field), cells_, [&](Index, std::size_t i, const Point& slope) {
         squares[i] = dot(slope, slope);
-        return;
-      }
+      });
+      return {};
+    }
+    cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
       const double square =
           squared_gap(cells_.grid().position(cell), op.position) + op.radius * op.radius;
       squares[i] = 1 / (square * square);
@@ -296,11 +298,7 @@ class Block {
   }
 
   Sums operator()(const TakeSlopes& op) {
-    const Values& padded = padded_.at(op.name);
-    Values& slopes = write(op.into);
-    cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
-      slopes[i] = slope_at(cell, padded, cells_).at(op.axis);
-    });
+    registers_[op.into] = slopes_along(op.axis, cells_.owned(), padded_.at(op.name), cells_);
     return {};
   }
 

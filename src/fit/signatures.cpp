@@ -5,6 +5,7 @@
 #include "fit/fibre.hpp"
 #include "fit/marginal.hpp"
 #include "fit/registers.hpp"
+#include "grid/places.hpp"
 
 namespace adhex::fit {
 namespace {
@@ -48,23 +49,36 @@ void find_signature(const std::vector<Unknown>& unknowns, double sigma_l, double
 
 }  // namespace
 
-Point slope_at(Index cell, const Values& padded, const Cells& cells) {
-  const double here = padded[cells.padded_index(cell)];
-  Point slope{};
-  for (int axis = 0; axis < 3; ++axis) {
+Values slopes_along(int axis, const Box& box, const Values& padded, const Cells& cells) {
+  const Places own = places_seen(cells, box, 0, 0);
+  Values slopes(own.size());
+  if (cells.grid().thin(axis)) return slopes;
+  const std::array beside{places_seen(cells, box, axis, -1), places_seen(cells, box, axis, 1)};
+  const double spacing = cells.grid().spacing[axis];
+  for (std::size_t i = 0; i < own.size(); ++i) {
     int sides = 0;
     for (const int side : {-1, 1}) {
-      Index next = cell;
-      next[axis] += side;
-      if (cells.grid().thin(axis) || !cells.simulated(next)) continue;
-      const double rise = side * (padded[cells.padded_index(next)] - here);
+      const std::uint32_t next = beside[side > 0 ? 1 : 0][i];
+      const double rise = next == beyond_the_tissue ? NAN : side * (padded[next] - padded[own[i]]);
       if (std::isnan(rise)) continue;
-      slope[axis] += rise / cells.grid().spacing[axis];
+      slopes[i] += rise / spacing;
       ++sides;
     }
-    if (sides > 0) slope[axis] /= sides;
+    if (sides == 2) slopes[i] /= 2;
   }
-  return slope;
+  return slopes;
+}
+
+void for_each_slope(const Values& padded, const Cells& cells, const SlopeVisitor& visit) {
+  std::size_t i = 0;
+  for (Box plane = cells.owned(); plane.lo[0] < cells.owned().hi[0]; ++plane.lo[0]) {
+    plane.hi[0] = plane.lo[0] + 1;
+    const auto along = [&](int axis) { return slopes_along(axis, plane, padded, cells); };
+    const std::array slopes{along(0), along(1), along(2)};
+    cells.for_each(plane, [&](Index cell, std::size_t j) {
+      visit(cell, i++, {slopes[0][j], slopes[1][j], slopes[2][j]});
+    });
+  }
 }
 
 bool only_conducts(const Unknown& unknown) {
@@ -87,8 +101,7 @@ void add_signatures(const AddSignatures& op, const Values& times, const Cells& c
                        op.has_traces && !only_conducts(unknown));
   }
   Values signature;
-  cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
-    const Point slowness = slope_at(cell, times, cells);
+  for_each_slope(times, cells, [&](Index /*cell*/, std::size_t i, const Point& slowness) {
     find_signature(op.unknowns, sigma_l[i], sigma_t[i], {fibre[0][i], fibre[1][i], fibre[2][i]},
                    slowness, signature);
     for (std::size_t axis = 0; op.of_directions && axis < signature.size(); ++axis)

@@ -6,6 +6,8 @@
 // signatures differ.
 #pragma once
 
+#include <functional>
+
 #include "fit/field_op.hpp"
 
 namespace adhex::fit {
@@ -15,8 +17,11 @@ class Registers;
 /// Any other parameter is the cell model's own, and shapes its action potential.
 bool only_conducts(const Unknown& unknown);
 
-/// The gradient of a padded vector, from those neighbours that are not NaN.
-Point slope_at(Index cell, const Values& padded, const Cells& cells);
+/// A padded vector's slope in each simulated cell of a box, from those neighbours that are not NaN.
+Values slopes_along(int axis, const Box& box, const Values& padded, const Cells& cells);
+/// Calls visit(an owned cell, its place, the slopes along all axes there).
+using SlopeVisitor = std::function<void(Index, std::size_t, const Point&)>;
+void for_each_slope(const Values& padded, const Cells& cells, const SlopeVisitor& visit);
 
 /// `times` are the op's, padded.
 void add_signatures(const AddSignatures& op, const Values& times, const Cells& cells,

@@ -84,7 +84,7 @@ struct Forward {
   int saved_by = 0;     ///< The team whose beat it is.
   bool dense = false;   ///< Whether every tile stays awake, though the problem sleeps.
   int phases = 0;       ///< For BandTotals::shares.
-  bool coarse = false;  ///< Whether it is on the coarse grid, and saves nothing.
+  bool coarse = false;  ///< Whether it saves nothing, as on the coarse grid.
   bool shown = false;   ///< Whether its readouts are handed out before its Reverse.
   model::BandWidth width;
   /// Unless it is 0, the pass stops at this step, with the readout so far. The next Forward then

@@ -10,10 +10,12 @@
 // Such a stimulus also starts no front in faster tissue. So it may hold the whole search back,
 // without bending anything. The same trial shows that.
 #include <algorithm>
+#include <numeric>
 
 #include "driver/phases/probes.hpp"
 #include "driver/phases/rival_search.hpp"
 #include "fit/judgement.hpp"
+#include "model/band/choice.hpp"
 #include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 
@@ -147,14 +149,18 @@ class HalvingSites : public FitPhase {
   HalvingSites(Fit& fit, const saves::HalvingSites& saved) : FitPhase(fit), saved_(saved) {}
 
   Routine run() override {
-    const auto sites = given_sites(fitted_);
     fitted_.bring_back();
-    co_await fit_.runner.evaluate(fit_.trial(false));
-    Ops ops;
+    int steps = 0;
+    co_await find_brief_run(steps);
+    if (steps == 0) co_await fit_.runner.evaluate(fit_.trial(false));
+    Ops ops = steps > 0 ? brief_run(steps) : Ops();
     for (const saves::SiteNumber& number : saved_.sites) {
-      const model::Stimulus& site = sites.at(number).site;
-      add_late(number.first, (site.end_step - site.first_step) * fit_.problem.dt + most_delay, ops);
-      add_count(sites.at(number), ops);
+      add_late(number.first, delay_of(number), ops);
+      if (steps > 0) {
+        add_decided(number, steps, spare_name, ops);
+        ops.emplace_back(fit::Pair{marks_name, fit::Pair::product, marks_name, spare_name});
+      }
+      add_count(sites_.at(number), ops);
     }
     ops.emplace_back(drop_scratch());
     Values sums;
@@ -170,9 +176,66 @@ class HalvingSites : public FitPhase {
   }
 
  private:
+  double delay_of(const saves::SiteNumber& number) const {
+    const model::Stimulus& site = sites_.at(number).site;
+    return (site.end_step - site.first_step) * fit_.problem.dt + most_delay;
+  }
+  /// Marks the cells of which a run of so many steps tells whether they are late.
+  void add_decided(const saves::SiteNumber& number, int steps, const std::string& into,
+                   Ops& ops) const;
+  /// The steps that decide most cells around each site. They stay 0 if that takes so long that the
+  /// run needs saves.
+  Routine find_brief_run(int& steps);
+  Ops brief_run(int steps) const;
+
   const saves::HalvingSites& saved_;
   Fitted fitted_{fit_};
+  std::map<saves::SiteNumber, sweep::MarkSite> sites_ = given_sites(fitted_);
 };
+
+void HalvingSites::add_decided(const saves::SiteNumber& number, int steps, const std::string& into,
+                               Ops& ops) const {
+  const std::string fitted = sweep::fitted_name(model::activation_name(number.first));
+  const double latest = (steps - band::period_steps) * fit_.problem.dt - delay_of(number);
+  ops.insert(ops.end(), {Combine{into, {{-1, fitted}}, latest}, Map{Map::positive, into}});
+}
+
+Routine HalvingSites::find_brief_run(int& steps) {
+  const int unit = std::lcm(fit_.problem.round_steps, band::period_steps);
+  for (const int share : {12, 6, 3}) {
+    const int tried = fit_.problem.steps / share / unit * unit;
+    Ops ops;
+    for (const saves::SiteNumber& number : saved_.sites) {
+      add_decided(number, tried, marks_name, ops);
+      // Within the site the nearness is 1, and cells there fire even if no front leaves it.
+      ops.insert(ops.end(), {sites_.at(number), Combine{spare_name, {{-1, near_name}}, 1},
+                             fit::Pair{near_name, fit::Pair::least, near_name, spare_name},
+                             Map{Map::positive, near_name}, fit::SumRegions{near_name},
+                             fit::SumRegions{near_name, 0, marks_name}});
+    }
+    ops.emplace_back(drop_scratch());
+    Values sums;
+    co_await fit_.add_up(std::move(ops), sums);
+    bool suffices = true;
+    for (std::size_t i = 0; i < sums.size(); i += 4) suffices &= 2 * sums[i + 2] > sums[i];
+    if (!suffices) continue;
+    steps = tried;
+    co_return;
+  }
+}
+
+Ops HalvingSites::brief_run(int steps) const {
+  const model::Problem& problem = fit_.problem;
+  sweep::Forward pass{.shape = fit_.runner.plan.whole().shape, .coarse = true, .stops_at = steps};
+  const std::optional<double> tolerance = fit_.settings.trial_tolerance(problem.tolerance);
+  pass.dense = !tolerance || problem.signals.has_value();
+  if (problem.sleeps && !pass.dense) pass.width = model::width_for_trials(problem, *tolerance);
+  Ops ops{sweep::Prepare{fit_.runner.state.evaluations}};
+  for (; pass.beat < std::ssize(problem.beats); ++pass.beat) {
+    if (has_beat(saved_.sites, pass.beat)) ops.emplace_back(pass);
+  }
+  return ops;
+}
 
 class DoublingSites : public FitPhase {
  public:
