@@ -46,9 +46,11 @@ std::vector<std::size_t> choose_hosts(const Assignment& assignment,
   return hosts;
 }
 
-/// How many coarse rounds take the tape of a fine one, on the node where that is fewest.
-double rounds_for_one(const Assignment& assignment, const model::Problem& coarse,
-                      std::span<const std::size_t> hosts) {
+/// The coarse rounds whose dense tape takes half of what a node has for the fine tape and its
+/// checkpoints, on the node where that is fewest.
+double rounds_of_tape(const Assignment& assignment, const model::Problem& coarse,
+                      std::span<const std::size_t> hosts,
+                      std::span<const schedule::Budget> budgets) {
   constexpr std::uint64_t most_padding = 3;
   const model::Problem& fine = assignment.job.problem;
   const std::vector<std::uint32_t>& node_of = assignment.placement.node_of_block;
@@ -64,7 +66,10 @@ double rounds_for_one(const Assignment& assignment, const model::Problem& coarse
   }
   double rounds = INFINITY;
   for (std::size_t node = 0; node < room.size(); ++node) {
-    if (taken[node] > 0) rounds = std::min(rounds, room[node] / taken[node]);
+    if (taken[node] == 0) continue;
+    const double fine_rounds = static_cast<double>(budgets[node].bytes) /
+                               static_cast<double>(budgets[node].per_taped_round);
+    rounds = std::min(rounds, fine_rounds * room[node] / taken[node] / 2);
   }
   return rounds;
 }
@@ -72,7 +77,7 @@ double rounds_for_one(const Assignment& assignment, const model::Problem& coarse
 }  // namespace
 
 CoarsePlan::CoarsePlan(const Assignment& assignment, std::span<const ExactSum> survey,
-                       const schedule::Shape& fine)
+                       const schedule::Shape& fine, std::span<const schedule::Budget> budgets)
     : problem(fit::coarsened(assignment.job.problem, assignment.job.fit.coarse.value())) {
   for (BlockId id = 0; id < survey.size(); ++id) {
     const auto cells = static_cast<std::uint64_t>(survey[id].value());
@@ -84,7 +89,7 @@ CoarsePlan::CoarsePlan(const Assignment& assignment, std::span<const ExactSum> s
     hosts[problem.blocks[i].id] = assignment.job.problem.blocks[places[i]].id;
 
   const int rounds = problem.rounds();
-  const double length = fine.segments.length * rounds_for_one(assignment, problem, places) / 2;
+  const double length = rounds_of_tape(assignment, problem, places, budgets);
   const auto segments =
       schedule::Segments::cut(rounds, 0, static_cast<int>(std::clamp<double>(length, 1, rounds)));
   const int slots = std::min(fine.slots, segments.count(0, rounds));

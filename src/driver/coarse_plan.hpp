@@ -3,15 +3,16 @@
 #pragma once
 
 #include "protocol/assignment.hpp"
-#include "schedule/cursor.hpp"
+#include "schedule/choose_shape.hpp"
 #include "sweep/ops.hpp"
 
 namespace adhex::driver {
 
 struct CoarsePlan {
-  /// `survey` has the sums of a SurveyCoarse, and `fine` is the shape of an exact gradient.
+  /// `survey` has the sums of a SurveyCoarse, and `fine` is the shape of an exact gradient,
+  /// within these `budgets` of the nodes.
   CoarsePlan(const Assignment& assignment, std::span<const ExactSum> survey,
-             const schedule::Shape& fine);
+             const schedule::Shape& fine, std::span<const schedule::Budget> budgets);
 
   /// Whether no bit has flipped in `problem`.
   bool has_its_problem() const;
@@ -20,7 +21,7 @@ struct CoarsePlan {
   std::uint64_t problem_fingerprint = 0;
   /// For each coarse block, one of the first team's. They lie evenly over the nodes.
   sweep::Hosts hosts;
-  /// On no node does its tape take more than half the memory of the fine one.
+  /// On no node does its tape take more than half of the budget. With room, it recomputes nothing.
   schedule::Shape shape;
 };
 

@@ -19,8 +19,8 @@ Routine CoarseBlocks::make() {
   Ops ops{sweep::SurveyCoarse{coarsening}};
   sweep::Totals totals;
   co_await runner_.run(std::move(ops), totals);
-  const CoarsePlan& plan =
-      plan_.emplace(runner_.assignment, totals.sums, runner_.plan.whole().shape);
+  const CoarsePlan& plan = plan_.emplace(runner_.assignment, totals.sums,
+                                         runner_.plan.whole().shape, runner_.plan.budgets());
   ops = {sweep::Coarsen{coarsening, plan.problem.blocks, plan.hosts}};
   co_await runner_.run(std::move(ops));
 }

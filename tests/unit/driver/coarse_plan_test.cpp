@@ -30,11 +30,18 @@ Assignment full_size(std::uint32_t nodes) {
   return assignment;
 }
 
+/// Each node has room for so many rounds of the fine tape.
+CoarsePlan plan_of(const Assignment& assignment, std::uint64_t taped_rounds) {
+  const std::vector<ExactSum> survey(64, ExactSum(32.0 * 32 * 128));
+  const std::vector budgets(assignment.placement.nodes.size(),
+                            schedule::Budget{taped_rounds, 1, 1});
+  return {assignment, survey, {schedule::Segments::cut(1000, 0, 16), 64, 64}, budgets};
+}
+
 /// How many coarse blocks each node has that has any.
 std::map<std::uint32_t, int> guests_on_nodes(const Assignment& assignment) {
-  const std::vector<ExactSum> survey(64, ExactSum(32.0 * 32 * 128));
-  const CoarsePlan plan(assignment, survey, {schedule::Segments::cut(1000, 0, 16), 64, 64});
-  EXPECT_EQ(plan.problem.blocks.size(), survey.size());
+  const CoarsePlan plan = plan_of(assignment, 16);
+  EXPECT_EQ(plan.problem.blocks.size(), 64U);
   std::set<BlockId> hosts;
   std::map<std::uint32_t, int> guests;
   for (const auto& [guest, host] : plan.hosts) {
@@ -51,6 +58,12 @@ TEST(CoarsePlan, TheFullSizeGridIsColumnsThatLieEvenlyOverTheNodes) {
     ASSERT_EQ(guests.size(), std::min(nodes, 64U));
     for (const auto& [node, count] : guests) EXPECT_EQ(count * guests.size(), 64U);
   }
+}
+
+TEST(CoarsePlan, ItsTapeHoldsTheWholeRunOnlyIfTheNodesHaveRoom) {
+  const CoarsePlan roomy = plan_of(full_size(1), 100);
+  EXPECT_EQ(roomy.shape.segments.length, roomy.problem.rounds());
+  EXPECT_LT(plan_of(full_size(1), 2).shape.segments.length, roomy.problem.rounds() / 2);
 }
 
 // The run is too long for the job's own rule to freeze anything, and its front has to crawl through
