@@ -69,7 +69,7 @@ double rounds_of_tape(const Assignment& assignment, const model::Problem& coarse
     if (taken[node] == 0) continue;
     const double fine_rounds = static_cast<double>(budgets[node].bytes) /
                                static_cast<double>(budgets[node].per_taped_round);
-    rounds = std::min(rounds, fine_rounds * room[node] / taken[node] / 2);
+    rounds = std::min(rounds, fine_rounds * room[node] / taken[node] / 2 * []{ const char* v = getenv("FT"); return v ? atof(v) : 1.0; }());
   }
   return rounds;
 }

@@ -1,6 +1,7 @@
 #include "driver/stages.hpp"
 
 #include <cmath>
+#include <chrono>
 
 #include "halo/exchange.hpp"
 #include "model/watched.hpp"
@@ -22,6 +23,30 @@ sweep::Totals unpacked(sweep::PackedTotals packed) {
           std::move(packed.digests)};
 }
 
+double trace_now() {
+  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+template <class T> std::string name_of(const T&) {
+  std::string name = __PRETTY_FUNCTION__;
+  name = name.substr(0, name.find(';'));
+  return name.substr(name.rfind(':') + 1);
+}
+template <class... T> std::string name_of(const std::variant<T...>& op) {
+  return std::visit([](const auto& one) { return name_of(one); }, op);
+}
+std::string trace_of(const Ops& ops) {
+  std::vector<std::pair<std::string, int>> counts;
+  bool coarse = false;
+  for (const sweep::Op& op : ops) {
+    if (auto* on = std::get_if<sweep::OnGrid>(&op)) { coarse = on->coarse; continue; }
+    const std::string name = (coarse ? "c" : "") + name_of(op);
+    auto found = std::ranges::find(counts, name, &std::pair<std::string, int>::first);
+    if (found == counts.end()) counts.emplace_back(name, 1); else ++found->second;
+  }
+  std::string text;
+  for (auto& [name, count] : counts) text += count > 1 ? fmt::format("{}*{} ", name, count) : name + " ";
+  return text;
+}
 bool takes_totals(const sweep::Op& op) { return std::holds_alternative<sweep::TakeTotals>(op); }
 
 }  // namespace
@@ -84,8 +109,15 @@ Routine Stages::run_sharing(TeamOps ops, sweep::Totals& totals, int first_tick, 
 /// The sums begin with the coarse grid's.
 Routine Stages::run_packed(TeamOps ops, sweep::PackedTotals& totals, int first_tick) {
   Dispatch dispatch;
+  const std::string traced = trace_of(ops.front());
+  const double began = trace_now();
   dispatch.stage = {++count_, std::move(ops), first_tick, position};
   co_await port.ask(&dispatch);
+  if (const char* to = getenv("ADHEX_STAGES")) {
+    static FILE* file = fopen(to, "w");
+    fmt::print(file, "{:.4f} {:.4f} {}\n", began, trace_now() - began, traced);
+    fflush(file);
+  }
   check_();
   totals = std::move(dispatch.totals);
   PackedSums sums = totals.coarse_sums;

@@ -79,7 +79,7 @@ double cost_of(const Partition& partition) {
 Index cheapest_counts(Partition partition, int most) {
   const Index shape = partition.grid.shape;
   const auto fits = [&](int axis, int count, int others) {
-    return count == 1 || (count * others <= most && shape[axis] >= count * least_width);
+    return count == 1 || (count * others <= most && shape[axis] >= count * []{ const char* v = getenv("FW"); return v ? atof(v) : 1.0*least_width; }());
   };
   Partition best = partition;
   auto& [x, y, z] = partition.counts;
@@ -97,7 +97,7 @@ Index cheapest_counts(Partition partition, int most) {
 int most_blocks(const model::Problem& problem, const Index& stride) {
   const auto blocks = static_cast<double>(problem.blocks.size());
   const double few = blocks / std::sqrt(static_cast<double>(Box{{}, stride}.size()));
-  return static_cast<int>(std::min(std::max(few, blocks_of_a_machine), blocks));
+  return static_cast<int>(std::min(std::max(few, []{ const char* v = getenv("FB"); return v ? atof(v) : blocks_of_a_machine; }()), blocks));
 }
 
 /// In cells, along the axes that are cut.
@@ -213,7 +213,7 @@ Coarsening coarsening_of(const model::Problem& problem, int stride) {
                              2 * equation_of(problem).info().longest_step);
   Partition partition{coarsened(problem.grid, strides), {1, 1, 1}, problem.partition().granule};
   partition.counts = cheapest_counts(partition, most_blocks(problem, strides));
-  const unsigned round_steps = std::min(least_width_of(partition) / 6, problem.round_steps);
+  const unsigned round_steps = std::min(least_width_of(partition) / (int)[]{ const char* v = getenv("FD"); return v ? atof(v) : 6.0; }(), problem.round_steps);
   return {strides, std::max(dt, problem.dt), static_cast<int>(std::bit_floor(round_steps)), spacing,
           partition.counts};
 }

@@ -181,6 +181,8 @@ void ComputePool::work(Thread& self) {
     if (Group* group = neediest_group()) {
       --idle_;
       serve(self, *group, lock);
+      static const int poll_us = []{ const char* v = getenv("FP"); return v ? atof(v) : 0.0; }();
+      polls_until = std::max(polls_until, Clock::now() + std::chrono::microseconds(poll_us));
       continue;
     }
     if (is_needed() || memory_is_expected() || Clock::now() < polls_until) {

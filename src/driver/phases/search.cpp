@@ -181,7 +181,7 @@ double Search::fraction(double run) const {
 Saving Search::saving() const {
   const fit::Request request = optimiser_->ask();
   if (request.then == Then::evaluate_coarse)
-    return request.anchors ? Saving::never : Saving::if_idle;
+    return request.anchors || getenv("FS") ? Saving::never : Saving::if_idle;
   return request.then == Then::tell_sums ? Saving::never : Saving::always;
 }
 

@@ -16,8 +16,8 @@ std::optional<CellBand> band_of(const Problem& problem) {
   }
   std::optional<CellBand> band = LoneCell(problem).band(own.front().uniform.value());
   if (band && problem.rough) {
-    band->floor *= 1e10;
-    band->wait *= 2;
+    band->floor *= []{ const char* v = getenv("FF"); return v ? atof(v) : 1e10; }();
+    band->wait *= []{ const char* v = getenv("FA"); return v ? atof(v) : 2.0; }();
     return band;
   }
   // A front that must go round a gap takes long to reach the cells just beyond it.
