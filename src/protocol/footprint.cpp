@@ -183,6 +183,14 @@ std::uint64_t disk_beside_arrays(const model::Problem& problem, const model::Blo
   return pieces * of_piece + of_ledgers + tiles * of_tile;
 }
 
+/// With several starts a fit keeps the best one's fields, and copies of the stand-ins for inputs.
+/// With signals it also marks the cells that its searches dispute.
+std::uint64_t fields_for_searches(const Job& job) {
+  const bool has_signals = job.kind == JobKind::fit && job.problem.signals;
+  if (job.fit.inside.empty() && !has_signals) return 0;
+  return gradient_fields(job) + 3 * job.fit.inside.size() + (job.problem.signals ? 2 : 0);
+}
+
 /// What follows from the block's cells and ghosts, and the values of its `readout`.
 Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std::uint64_t readout) {
   const model::Problem& problem = job.problem;
@@ -201,16 +209,10 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   // room beside the optimiser's, for the fields, their trust, truths, errors and ends.
   const std::uint64_t for_ending =
       (job.kind == JobKind::fit ? 3 * readouts : 0) + (job.fit.members > 0 ? 6 * wanted + 1 : 0);
-  // With several starts it keeps the best one's fields, and copies of the stand-ins for inputs.
-  // With signals it also marks the cells that its searches dispute.
-  const bool searches_again =
-      !job.fit.inside.empty() || (job.kind == JobKind::fit && problem.signals);
-  const std::uint64_t for_starts =
-      searches_again ? wanted + 3 * job.fit.inside.size() + (problem.signals ? 2 : 0) : 0;
   const bool adds_widely = equation.info().wide_adjoint && problem.beats.size() > 1 &&
                            (job.kind == JobKind::gradient || job.kind == JobKind::verify);
-  const std::uint64_t outputs =
-      readouts + (adds_widely ? 2 : 1) * wanted + for_ending + for_starts + fields_for_samples(job);
+  const std::uint64_t outputs = readouts + (adds_widely ? 2 : 1) * wanted + for_ending +
+                                fields_for_searches(job) + fields_for_samples(job);
   const std::uint64_t kept = job.kind == JobKind::fit ? fit::most_registers(job.fit) : 0;
 
   const std::uint64_t geometry =
