@@ -68,6 +68,12 @@ Each cell has 0.5.0's figure and then the new one. One wave of eight jobs on thr
 The question was what the rarer saves cost after a fault. In each group, at 3acc6fbe, one machine lost its power in the reverse pass of a first job. The jobs were back at their step after 4.2, 9.9 and 3.4 s, for a target of 3. They had 64, 364 and 12 steps to do again.
 They took 83.4, 92.1 and 77.7 s in all, and ended with the undisturbed digest.
 
+## After the band's core, the ghost cache and cheaper failures
+The questions need machines of uneven speed and more memory than one host has.
+
+1. On 128 machines, where does the full run's time go now? How many such gradients an hour do two waves of users get, and does any still run again with a wider band?
+2. On 65, half of the full run [was once slower than with 0.5.0](between-nodes.md#half-of-the-full-run-on-65). Is it so in three turns? And how long does a kill in reverse hold it up?
+
 ## One host of 32 cores
 [The manual](../docs/performance.md#one-machine) has the runs against 0.5.0: 1.27 for the ventricles, for a target of 3; 4.05 near a fit, for 9; 1.00 for the slab, for 1.6; and 1.08 for its fit, for 2.2. A second benchmark of the ventricles, at db358cfd, gave 29.5, 30.2 and 26.8 s against 38.5, 36.2 and 35.1.
 With the heap alone they had gained 1.45, on another guest, so the lean kernel has probably cost a part of that. Neither benchmark has the later tuning of the reverse pass (a9b6884e).
