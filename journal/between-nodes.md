@@ -79,7 +79,10 @@ That is 1.20 times by the first jobs' median, and at worst 1.28. The later job t
 
 ## Half of the full run on 65
 It ran once with each build: **129.8 s, for 113.3 with 0.5.0,** where the target is 1.6 times as fast. The forward pass was quicker, 43 s for 48. In reverse the job left a machine at 52% of its speed.
-Then, 1.4 s into the new epoch, two other machines were taken not to reach each other, though no fault had been made. The job gave up one of them, and so went back to the slow one, which set the pace for 31 s in all. We did not find out whether that link was really down.
+Then, 1.4 s into the new epoch, two other machines were taken not to reach each other, though no fault had been made. The job gave up one of them, and so went back to the slow one, which set the pace for 31 s in all. We did not find out why that link was silent.
+
+The timeline dates the fault back by the limit of silence, so the verdict came after 3.4 s. All that time the two machines were idle and waited for each other, which neither had done before the move. So their link was probably new, and carried neither ghosts nor the leader's probes. The verdict was right by what the leader could know.
+The move's 14.1 s include the second recovery: 3.4 s of silence, 2.7 s to load again, and 8 s to repeat 116 steps at the slow machine's pace. [More turns](where-the-time-goes.md#half-of-the-full-run-on-65) are on another page.
 
 ## From Python
 `bench/users_clock.py` took 101 and 105 s on the machines on which the command took 97 and 86, with another tissue. The client spent 17 to 24 processor seconds on each.

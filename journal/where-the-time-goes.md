@@ -68,11 +68,70 @@ Each cell has 0.5.0's figure and then the new one. One wave of eight jobs on thr
 The question was what the rarer saves cost after a fault. In each group, at 3acc6fbe, one machine lost its power in the reverse pass of a first job. The jobs were back at their step after 4.2, 9.9 and 3.4 s, for a target of 3. They had 64, 364 and 12 steps to do again.
 They took 83.4, 92.1 and 77.7 s in all, and ended with the undisturbed digest.
 
-## After the band's core, the ghost cache and cheaper failures
+## After the band's core, the ghost cache and cheaper failures: 6c45af3e
 The questions need machines of uneven speed and more memory than one host has.
 
 1. On 128 machines, where does the full run's time go now? How many such gradients an hour do two waves of users get, and does any still run again with a wider band?
 2. On 65, half of the full run [was once slower than with 0.5.0](between-nodes.md#half-of-the-full-run-on-65). Is it so in three turns? And how long does a kill in reverse hold it up?
+
+### The full run on 128
+0.5.0 ran first, and took 187.0 s. Each build ran once, and left one slow machine early in its forward pass. These machines were slower than those of 3acc6fbe, so compare only with 0.5.0.
+
+**It took 171.3 s, which is 1.09 times as fast as 0.5.0, and the limit is still about 11 s.** The streaming loop got 18.5 GB/s a core on these machines (8.1 on the worst, 25.7 on the best), or 9.5 TB/s in all. The 104 TB are the first section's count, which was not made again for today's kernel.
+The job ran on 124 machines, and the buckets are 1.6 s.
+
+| phase | begins | half done | 90% done | last done | computing | sending | saving | core taken | waits for ghosts | waits for threads | waits for orders | not in the job |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| loading | 0.0 | 1.3 | 1.3 | 1.3 | 10% | 4% | 0% | 6% | 14% | 21% | 38% | 7% |
+| forward | 3.1 | 64.0 | 64.0 | 64.0 | 23% | 8% | 1% | 8% | 44% | 13% | 2% | 1% |
+| reverse | 64.0 | 168.9 | 168.9 | 168.9 | 31% | 7% | 2% | 8% | 41% | 11% | 0% | 0% |
+| finishing | 168.9 | 169.6 | 169.6 | 172.6 |  |  |  |  |  |  |  |  |
+
+The passes have no tail. In the last 3 s nearly all machines wait while the result is written.
+
+| why a machine was the slowest of its moment | seconds | with 0.5.0 |
+|---|---|---|
+| its cores were taken | 39.6 | 56.1 |
+| a slower processor | 15.4 | 12.6 |
+| more work | 8.5 | 8.6 |
+| its disk | 2.4 | 3.1 |
+| its network, or a stall | 0.7 | 0.4 |
+
+For another 25 s all waited at once, and with 0.5.0 for 17. One machine set the pace for 53 s and cost 20, and the job never left it, though it did not use all machines. It later had the worst streaming rate, and two of the users' jobs left it.
+
+**The work is unchanged.** The mean thread's kernel took 44.6 s for 0.5.0's 43.9, and the job took 2,671 billion cell-steps for 2,673. The forward band has grown from 0.416 to 0.425 of the cells, which uses up what [the core](band-core.md) saves on this slab.
+Ghosts fell from 272 to 238 GB, and saves from 187 to 136. The gain of 16 s is as large as the difference in taken cores, so it may all be the hosts' mood.
+
+### Four users on 128
+Each submitted one full run at once, with seeds 1 to 4. Two ran at a time, and all were done after 674 s: **one every 168.4 s, or 1.11 times 0.5.0's lone rate,** for a target of 2.5.
+
+| seed | seconds | machines | billions of cell-steps | moves off a slow machine | ran again with a wider band |
+|---|---|---|---|---|---|
+| 1 | 193.9 | 64 | 2,662 | 0 | no |
+| 2 | 251.9 | 63 | 2,619 | 3 | no |
+| 3 | 669.9, with 146 in line after it gave up its turn | 61, then 65 | 5,902 | 2 | **yes** |
+| 4 | 292.3 | 61 | 2,699 | 1 | no |
+
+Seed 1 had the lone run's digest. The other seeds ran once, so their digests had nothing to be compared with.
+
+**Seed 3 still runs twice.** We had guessed that measuring the leak at the band's edges would spare it that. It fails its bound after a whole gradient, and neither the result nor the log says which term failed. At the other three's mean, two units would give one gradient every 123 s, or 1.5 times.
+
+### Half of the full run on 65
+These were other machines, some or all without AVX-512. Each row is a first job on 64 of them, in the order in which they ran. The parts are the mean thread's seconds.
+
+| build | seconds | kernel | waiting for neighbours | delay by taken cores; slower processors; more work | all waited at once |
+|---|---|---|---|---|---|
+| 0.5.0 | 132.3 | 56.7 | 31.4 | 18; 8; 9 | 11 |
+| 6c45af3e | 146.5 | 56.8 | 42.6 | 8; 11; 15 | 22 |
+| 6c45af3e, with a node killed | 136.9 | 56.8 | 31.6 | 6; 9; 12 | 19 |
+| 6c45af3e | 141.4 | 56.0 | 39.8 | 15; 10; 9 | 20 |
+| 0.5.0, with a move | 148.5 | 56.0 | 43.6 | 28; 8; 9 | 13 |
+| 0.5.0 | 139.8 | 56.0 | 38.6 | 18; 7; 13 | 15 |
+| 6c45af3e | 137.1 | 56.7 | 34.9 | 7; 12; 11 | 19 |
+
+**By the medians of the undisturbed turns it is 0.99 times as fast, for a target of 1.6.** The worst neighbouring pair gives 0.90. Each build had one digest in all its runs, no job ran its band again, and no link was taken to be cut.
+
+The killed node's process ended half way through the reverse pass. The job had 56 steps to do again, and **was back at its step after 6.0 s,** for a target of 3. That run was still the new build's quickest, so the machines' mood counts for more than a kill.
 
 ## One host of 32 cores
 [The manual](../docs/performance.md#one-machine) has the runs against 0.5.0: 1.27 for the ventricles, for a target of 3; 4.05 near a fit, for 9; 1.00 for the slab, for 1.6; and 1.08 for its fit, for 2.2. A second benchmark of the ventricles, at db358cfd, gave 29.5, 30.2 and 26.8 s against 38.5, 36.2 and 35.1.
@@ -86,8 +145,10 @@ With the heap alone they had gained 1.45, on another guest, so the lean kernel h
 | slab, now | 46.7 | 3.5 | 5.4 | 1.1 |
 
 ## What stands in the way
-- **The kernel alone forbids the target.** Of the 55 to 61 s between two gradients, the mean thread is in the kernel for 30 to 31, and packs and saves for 6 to 7. With no wait at all that is 97 gradients an hour, or 2.0 times 0.5.0's. We had guessed that the units would give 1.5 and a lean kernel the rest, but [the lean kernel is no faster](lean-kernel.md).
+- **The kernel alone is four times the limit, and no faster than 0.5.0's.** A lone full run has the mean thread in it for 45 of 171 s, at 8.3 ns for each cell-step of any pass. We had guessed that the units would give 1.5 and a lean kernel the rest, but [the lean kernel is no faster](lean-kernel.md).
+- **So the users' target is out of reach even with no wait.** Of the 168 s between two of their gradients, the mean thread is in the kernel for 62, and has other work for 18. That would be 2.3 times 0.5.0's rate. On 17 machines, at d480eb97, the same count gave 2.0.
+- **One seed in four runs its band twice,** and so costs 2.2 times the cell-steps. Only the full size has shown it.
 - **On one host, the kernel is two thirds to four fifths of the time,** and about a tenth slower for each cell-step than 0.5.0's. Polling is most of the rest.
 - **The slab computes 0.36 to 0.43 of its cells.** The limit above takes that as given. Fewer cell-steps would lower both.
 - **A unit's jobs are uneven.** In one wave they took 137, 157 and 198 s. The slowest was probably the one on five machines, which recomputes more. Jobs were also restarted four to nine times in a wave, to shrink, grow or give up a turn.
-- **A lone job waits for half of its time,** mostly for whichever machine is slowest at the moment, and an eighth for its own threads.
+- **A lone job waits for over half of its time:** 71 of 171 s for ghosts, mostly those of whichever machine is slowest at the moment, and 20 s for its own threads. Two units waste less, and the planner still can't fit three on 128 machines.
