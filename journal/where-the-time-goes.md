@@ -129,7 +129,9 @@ These were other machines, some or all without AVX-512. Each row is a first job 
 | 0.5.0 | 139.8 | 56.0 | 38.6 | 18; 7; 13 | 15 |
 | 6c45af3e | 137.1 | 56.7 | 34.9 | 7; 12; 11 | 19 |
 
-**By the medians of the undisturbed turns it is 0.99 times as fast, for a target of 1.6.** The worst neighbouring pair gives 0.90. Each build had one digest in all its runs, no job ran its band again, and no link was taken to be cut.
+**By the medians of the turns without a kill it is 0.99 times as fast, for a target of 1.6.** The worst neighbouring pair gives 0.90. Each build had one digest in all its runs, no job ran its band again, and no link was taken to be cut.
+
+One thing differs in every turn, and on 128 too: **all machines wait at once for about 7 s longer than with 0.5.0,** and ghosts are longer in transit (3.0 to 3.8 s of the mean thread, for 2.2 to 2.7). Gathering a round's ghosts may be the cause. We did not try it without.
 
 The killed node's process ended half way through the reverse pass. The job had 56 steps to do again, and **was back at its step after 6.0 s,** for a target of 3. That run was still the new build's quickest, so the machines' mood counts for more than a kill.
 
