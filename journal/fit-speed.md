@@ -29,6 +29,29 @@ One of the slab's runs makes its recording. In all three jobs, one run only asks
 The blur moved about 100 bytes a cell in each sweep, and now moves about 8, for a quarter more cells. Its 444 sweeps of the slab are about 0.3 s of arithmetic, and the rest is parities, copies and tables. Its weights stay in single precision: in double, the loss of a stored fit moved by over 1e-9.
 The longer tape costs memory that the job was given and had left idle. That was not measured.
 
+## Whole fits, in turns
+Three builds took turns on one guest: 0.5.0, 60d35368, and that commit without the polling after a task (4d2925ca). Time ran out for 0.5.0's third fit of the ventricles, and their fit at 0.25 mm was not timed.
+
+| seconds | 0.5.0 | no polling | 60d35368 | against 0.5.0 | the polling's gain, and in the worst pair |
+|---|---|---|---|---|---|
+| `slab-fit` | 60.89, 59.66, 60.36 | 47.29, 44.86, 47.09 | 42.66, 41.58, 45.10 | 1.41 | 1.10, 1.04 |
+| `coarser-ventricles-fit` | 63.24, 62.77 | 38.65, 35.88, 36.60 | 35.25, 35.70, 34.41 | 1.79 | 1.04, 1.00 |
+| `ventricles`, a gradient | | 24.30, 24.40, 25.54 | 24.10, 24.33, 24.30 | | 1.00, 1.00 |
+| `small`, a gradient | | 0.695, 0.694, 0.647 | 0.639, 0.638, 0.650 | | 1.09, 1.00 |
+
+**The polling stays.** It changes no digest and slows no median, but only the slab's gain is larger than the spread of the runs. It adds about 0.7 s of polling to the mean thread in the slab's fit, and 2.5 s in the ventricles'. Its cost to other programs on a shared machine was not measured.
+
+| the mean thread's seconds | cell-steps | kernel | packing | polling | idle | last loss |
+|---|---|---|---|---|---|---|
+| slab, 0.5.0 | 5.28e10 | 17.9 | 2.0 | 7.9 | 25.6 | 0.02032603 |
+| slab, no polling | 4.91e10 | 15.9 | 1.8 | 5.4 | 19.1 | 0.02032604 |
+| slab, 60d35368 | 4.91e10 | 16.5 | 1.9 | 6.1 | 13.7 | 0.02032604 |
+| ventricles, 0.5.0 | 8.19e9 | 7.8 | 1.1 | 4.4 | 44.9 | 0.046474 |
+| ventricles, no polling | 7.67e9 | 5.7 | 1.0 | 3.8 | 23.2 | 0.046396 |
+| ventricles, 60d35368 | 7.67e9 | 6.0 | 1.0 | 6.3 | 19.4 | 0.046396 |
+
+The fitted fields were not compared with 0.5.0's: the comparison stopped at an output whose NaNs lie in other cells, and did not say which output.
+
 ## What lost
 These are seconds for a coarse gradient, with the optimiser's step.
 

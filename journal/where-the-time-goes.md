@@ -136,15 +136,46 @@ One thing differs in every turn, and on 128 too: **all machines wait at once for
 The killed node's process ended half way through the reverse pass. The job had 56 steps to do again, and **was back at its step after 6.0 s,** for a target of 3. That run was still the new build's quickest, so the machines' mood counts for more than a kill.
 
 ## One host of 32 cores
-[The manual](../docs/performance.md#one-machine) has the runs against 0.5.0: 1.27 for the ventricles, for a target of 3; 4.05 near a fit, for 9; 1.00 for the slab, for 1.6; and 1.08 for its fit, for 2.2. A second benchmark of the ventricles, at db358cfd, gave 29.5, 30.2 and 26.8 s against 38.5, 36.2 and 35.1.
+A model timed these against 0.5.0 on idle Zen 3 guests, in turns. Every target is missed.
+
+### At e83b2499, and the fit at db358cfd
+| seconds | then | 0.5.0 | times as fast | target |
+|---|---|---|---|---|
+| ventricles | 29.1, 29.0, 27.7 | 38.4, 36.8, 35.9 | 1.27 | 3 |
+| near a fit | 31.1, 31.6, 30.1 | 131.5, 126.0, 125.7 | 4.05 | 9 |
+| slab | 59.4, 58.0, 57.5 | 58.1, 59.9, 57.0 | 1.00 | 1.6 |
+| the slab's fit | 58.2, 55.4, 55.7 | 61.1, 60.1, 57.9 | 1.08 | 2.2 |
+
+A second benchmark of the ventricles, at db358cfd, gave 29.5, 30.2 and 26.8 s against 38.5, 36.2 and 35.1.
 With the heap alone they had gained 1.45, on another guest, so the lean kernel has probably cost a part of that. Neither benchmark has the later tuning of the reverse pass (a9b6884e).
 
 | the mean thread's seconds | kernel | packing | polling | idle |
 |---|---|---|---|---|
 | ventricles, 0.5.0 | 18.2 | 1.8 | 7.5 | 8.5 |
-| ventricles, now | 18.6 | 1.3 | 6.8 | 1.3 |
+| ventricles, then | 18.6 | 1.3 | 6.8 | 1.3 |
 | slab, 0.5.0 | 41.8 | 3.6 | 5.7 | 5.6 |
-| slab, now | 46.7 | 3.5 | 5.4 | 1.1 |
+| slab, then | 46.7 | 3.5 | 5.4 | 1.1 |
+
+### At 60d35368
+The gains are 1.67, 5.76, 1.16 and 1.41. [The fits' runs](fit-speed.md#whole-fits-in-turns) are apart. The guest grew faster by a tenth during these runs, for both builds. The parts are the mean thread's seconds, as medians.
+
+| | seconds | cell-steps | kernel | packing | polling | idle |
+|---|---|---|---|---|---|---|
+| ventricles, 0.5.0 | 36.94, 36.34, 34.22 | 2.21e10 | 18.3 | 1.8 | 7.4 | 7.2 |
+| ventricles, now | 23.62, 21.82, 20.65 | 1.89e10 | 14.2 | 1.5 | 4.8 | 0.5 |
+| near a fit, 0.5.0, with a dense rerun | 131.61, 128.00, 117.80 | 1.33e11 | 83.8 | 11.8 | 15.8 | 15.5 |
+| near a fit, now, with no rerun | 24.40, 22.21, 21.89 | 2.14e10 | 14.9 | 1.6 | 4.6 | 0.3 |
+| slab, 0.5.0 | 61.72, 55.43, 53.06 | 8.86e10 | 39.9 | 3.4 | 6.0 | 5.0 |
+| slab, now | 53.91, 47.76, 47.54 | 8.83e10 | 37.9 | 3.1 | 4.8 | 0.8 |
+
+On another guest the ventricles took 24.10, 24.33 and 24.30 s. One run near a fit took 33.9 s there, while the host stole time.
+The kernel's part alone is over what the targets allow: 14.2 s for 12.1, 14.9 for 14.2, and 37.9 for 34.6.
+
+The builds' gradients differ by 9e-15 for the ventricles and 2e-14 for the slab. **Near a fit they differ by 1.0e-12 and 1.6e-12,** for the two fields, which is over the tolerance of `bench/versus_build.py`. At e83b2499 it was 5.5e-13 and 9.0e-13.
+The sleeping tiles are not the cause: this build's dense run (99 s) is within 2.8e-15 of its default run. So it lies between the two builds' dense gradients, probably in rounding. Which is nearer to the exact gradient was not measured.
+
+### Slow inputs, in 0.3.0
+A gradient on 256 x 256 x 2 cells took 2.6 to 4.3 times as long as on 2 x 256 x 256, and with four layers 2.0 times. An acoustic gradient on 48 x 48 x 48 cells took 11.0 s with 2,304 receivers between cells, and 0.86 s with them on cells.
 
 ## What stands in the way
 - **The kernel alone is four times the limit, and no faster than 0.5.0's.** A lone full run has the mean thread in it for 45 of 171 s, at 8.3 ns for each cell-step of any pass. We had guessed that the units would give 1.5 and a lean kernel the rest, but [the lean kernel is no faster](lean-kernel.md).
