@@ -30,7 +30,7 @@ The blur moved about 100 bytes a cell in each sweep, and now moves about 8, for 
 The longer tape costs memory that the job was given and had left idle. That was not measured.
 
 ## Whole fits, in turns
-Three builds took turns on one guest: 0.5.0, 60d35368, and that commit without the polling after a task (4d2925ca). Time ran out for 0.5.0's third fit of the ventricles, and their fit at 0.25 mm was not timed.
+Three builds took turns on one guest: 0.5.0, 60d35368, and that commit without the polling after a task, which eaf77ea2 added. Time ran out for 0.5.0's third fit of the ventricles, and their fit at 0.25 mm was not timed.
 
 | seconds | 0.5.0 | no polling | 60d35368 | against 0.5.0 | the polling's gain, and in the worst pair |
 |---|---|---|---|---|---|
