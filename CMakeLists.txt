@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(adhex VERSION 0.5.0 LANGUAGES C CXX)
+project(adhex VERSION 0.6.0 LANGUAGES C CXX)
 
 find_package(GTest QUIET)
 option(ADHEX_TESTS "Build the tests" ${GTest_FOUND})
