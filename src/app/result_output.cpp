@@ -32,6 +32,9 @@ void add_checked_rows(Table& rows, const Outcome& outcome) {
     rows.push_back({"reruns", fmt::format("{} in all: the gradient needed more tiles awake",
                                           outcome.reruns())});
   }
+  for (const model::Estimate& estimate : outcome.estimates) {
+    if (estimate.total() > 1) rows.push_back({"a rerun's cause", describe(estimate)});
+  }
   if (!outcome.recoveries.empty()) {
     rows.push_back({"recoveries", std::to_string(outcome.recoveries.size())});
   }

@@ -1,5 +1,7 @@
 #include "driver/bounded_gradient.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/planted.hpp"
@@ -58,6 +60,24 @@ Routine gauge_gradients(Runner& runner, model::Gauges& gauges) {
   for (const double slope : by_sources) gauges.gradients[model::sources_name].add(slope, 1);
 }
 
+void log_rerun(const Runner& runner, const model::Gauges& gauges, model::Care needed) {
+  std::string inputs;
+  for (const auto& [array, size] : gauges.gradients) {
+    inputs += fmt::format(" {} has the sum {:.3g} and the peak {:.3g}.", array, size.weighed_sum,
+                          size.weighed_peak);
+  }
+  for (const model::SleepingBeat& beat : gauges.beats) {
+    const model::Passage& passage = beat.passage;
+    inputs += fmt::format(
+        " Beat {} leaks {:.3g} with the peak {:.3g}, has {} kinks, and amplifies by {:.3g}.",
+        beat.number, passage.leak.sum, passage.leak.peak, passage.kinks.count,
+        passage.amplification);
+  }
+  spdlog::info("job {} computes its gradient again, {}: {}.{}", runner.assignment.id,
+               needed == model::Care::dense ? "densely" : "in a wider band",
+               describe(runner.state.estimates.back()), inputs);
+}
+
 }  // namespace
 
 Routine evaluate_within_bound(Runner& runner) {
@@ -79,10 +99,12 @@ Routine evaluate_within_bound(Runner& runner) {
                          .aims_at_equal_bits = runner.evaluator.width().resting_rim > 0};
     co_await gauge_beats(runner, gauges);
     co_await gauge_gradients(runner, gauges);
+    runner.state.estimates.push_back(worst_estimate(runner.problem, gauges));
     const Care needed =
         planted("gradient-is-small") ? Care::dense : care_needed(runner.problem, gauges);
     if (needed == Care::least) co_return;
     ADHEX_CHECK(needed > care);
+    log_rerun(runner, gauges, needed);
     (needed == Care::dense ? runner.state.repeats_densely : runner.state.repeats_wider) = true;
     const auto made_dense =
         needed == Care::dense ? std::ranges::count_if(runner.beats, has_slept) : 0;

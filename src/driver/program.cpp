@@ -34,6 +34,7 @@ Routine Program::run() {
   runner_.outcome.receipt = runner_.state.receipt;
   runner_.outcome.dense_reruns = runner_.state.dense_reruns;
   runner_.outcome.other_reruns = runner_.state.other_reruns;
+  runner_.outcome.estimates = runner_.state.estimates;
 }
 
 Routine Program::evaluate_once() {

@@ -9,6 +9,7 @@
 
 #include "fit/beat_outcome.hpp"
 #include "fit/samples.hpp"
+#include "model/band/estimate.hpp"
 #include "protocol/piece.hpp"
 #include "schedule/segments.hpp"
 #include "sweep/receipt.hpp"
@@ -167,10 +168,12 @@ struct Outcome {
   /// Of beats that did not change to a dense run: in the usual band, or densely once more.
   std::uint32_t other_reruns = 0;
   std::vector<fit::Sample> samples;  ///< A fit's.
+  /// A gradient job's, of each try in which a beat slept.
+  std::vector<model::Estimate> estimates;
   ADHEX_FIELDS(loss, misfit, beats, digest, manifest, outputs, saved, seconds, load_seconds,
                receipt, effort, recoveries, history, verdict, checks, computed_cells, nodes,
                threads, dense_reruns, field_errors, source_gradient, timeline, digests,
-               other_reruns, samples)
+               other_reruns, samples, estimates)
 
   /// How often a beat was computed again to keep the bound.
   std::uint32_t reruns() const { return dense_reruns + other_reruns; }

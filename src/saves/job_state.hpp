@@ -60,10 +60,11 @@ struct JobState {
   bool repeats_densely = false;
   /// The job's gradient was too small for the band's core or far edges, and is computed again.
   bool repeats_wider = false;
-  std::uint32_t other_reruns = 0;  ///< As in the Outcome.
+  std::uint32_t other_reruns = 0;          ///< As in the Outcome.
+  std::vector<model::Estimate> estimates;  ///< Likewise.
   ADHEX_FIELDS(evaluations, receipt, evaluation, earlier_effort, segments, depth,
                has_large_checkpoints, standing, left_out, fit, verification, dense_reruns,
-               repeats_densely, repeats_wider, other_reruns)
+               repeats_densely, repeats_wider, other_reruns, estimates)
 };
 
 Bytes encode_state(const JobState& state);

@@ -115,6 +115,12 @@ Json json_of(const Check& check) {
           {"error", check.error}, {"tolerance", check.tolerance}, {"passed", check.passed}};
 }
 
+Json json_of(const model::Estimate& estimate) {
+  Json json{{"array", estimate.array}};
+  for (const auto& [name, share] : estimate.terms()) json[std::string(name)] = share;
+  return json;
+}
+
 Json json_of(const ResultArray& array) { return array.name; }
 
 Json json_of(const Effort& effort) {
@@ -246,6 +252,7 @@ std::string result_json(const Result& result) {
       {"computed_share", outcome.computed_share()},
       {"reruns", outcome.reruns()},
       {"dense_reruns", outcome.dense_reruns},
+      {"error_estimates", json_of(outcome.estimates)},
       {"outputs", json_of(arrays_of(result))},
       {"notes", result.notes},
       {"speed_error", json_of(result.job.provenance.appraisal.speed_error)},

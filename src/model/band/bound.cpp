@@ -1,5 +1,7 @@
 #include "model/band/bound.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numbers>
@@ -304,43 +306,38 @@ Values beats_paced_alike(const Problem& problem) {
   return counts;
 }
 
-/// The estimated error of the worst array, as a share of the bound.
-double share_of_bound(const Problem& problem, const Gauges& gauges) {
-  const Values alike = beats_paced_alike(problem);
-  const double slack = slack_of(problem);
-  const auto has_failed = [](const SleepingBeat& beat) {
-    return std::isinf(beat.passage.amplification);
-  };
-  if (std::ranges::any_of(gauges.beats, has_failed)) return INFINITY;
-  double worst = slack * error_of_summed_times(gauges);
-  for (const auto& [array, size] : gauges.gradients) {
-    if (size.weighed_sum == 0) continue;
-    double squares = 0;
-    double hidden = 0;
-    double slopes = 0;
-    double drift = 0;
-    double kinks = 0;
-    double leak = 0;
-    for (const SleepingBeat& beat : gauges.beats) {
-      slopes += last_bit * (beat.passage.amplification - 1);
-      leak += error_of_leak(gauges, beat.passage.leak, array);
-      if (beat.passage.has_dense_bits) {
-        slopes +=
-            share_of_adjoint * error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
-        continue;
-      }
-      squares += alike[beat.number] * squared(error_of_times(problem, gauges, beat.passage, array));
-      hidden += alike[beat.number] * squared(error_on_paths(problem, gauges, beat, array));
-      slopes += std::max(error_of_slopes(problem, gauges, beat, array) / size.weighed_sum,
-                         error_of_slowest(problem, beat.passage.kinks, size));
-      drift += error_of_drift(problem, gauges, beat.passage, array);
-      kinks += error_of_kinks(problem, gauges, beat.passage.kinks, size);
+/// `alike` is from beats_paced_alike().
+Estimate estimate_of(const Problem& problem, const Gauges& gauges, const std::string& array,
+                     const Values& alike) {
+  const GradientSize& size = gauges.gradients.at(array);
+  double squares = 0;
+  double hidden = 0;
+  double slopes = 0;
+  double drift = 0;
+  double kinks = 0;
+  double leak = 0;
+  for (const SleepingBeat& beat : gauges.beats) {
+    slopes += last_bit * (beat.passage.amplification - 1);
+    leak += error_of_leak(gauges, beat.passage.leak, array);
+    if (beat.passage.has_dense_bits) {
+      slopes += share_of_adjoint * error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
+      continue;
     }
-    const double error =
-        slack * (std::max(std::sqrt(squares), std::sqrt(hidden)) + slopes + drift) + kinks + leak;
-    worst = std::isnan(error) ? INFINITY : std::max(worst, error);
+    squares += alike[beat.number] * squared(error_of_times(problem, gauges, beat.passage, array));
+    hidden += alike[beat.number] * squared(error_on_paths(problem, gauges, beat, array));
+    slopes += std::max(error_of_slopes(problem, gauges, beat, array) / size.weighed_sum,
+                       error_of_slowest(problem, beat.passage.kinks, size));
+    drift += error_of_drift(problem, gauges, beat.passage, array);
+    kinks += error_of_kinks(problem, gauges, beat.passage.kinks, size);
   }
-  return worst / dense_bound(problem, gauges.loss);
+  const double bound = dense_bound(problem, gauges.loss);
+  const double scale = slack_of(problem) / bound;
+  return {.array = array,
+          .rounding = scale * std::sqrt(std::max(squares, hidden)),
+          .slopes = scale * slopes,
+          .drift = scale * drift,
+          .kinks = kinks / bound,
+          .leak = leak / bound};
 }
 
 }  // namespace
@@ -454,8 +451,33 @@ const Parameter* second_conductivity(const Problem& problem) {
   return problem.sleeps && differentiated == 1 ? second : nullptr;
 }
 
+Estimate worst_estimate(const Problem& problem, const Gauges& gauges) {
+  const auto has_failed = [](const SleepingBeat& beat) {
+    return std::isinf(beat.passage.amplification);
+  };
+  if (std::ranges::any_of(gauges.beats, has_failed)) return {"loss", INFINITY};
+  const Values alike = beats_paced_alike(problem);
+  Estimate worst{"loss", slack_of(problem) * error_of_summed_times(gauges) /
+                             dense_bound(problem, gauges.loss)};
+  for (const auto& [array, size] : gauges.gradients) {
+    if (size.weighed_sum == 0) continue;
+    const Estimate estimate = estimate_of(problem, gauges, array, alike);
+    if (std::isnan(estimate.total())) return {array, INFINITY};
+    if (estimate.total() > worst.total()) worst = estimate;
+  }
+  return worst;
+}
+
+std::string describe(const Estimate& estimate) {
+  std::vector<std::string> terms;
+  for (const auto& [name, share] : estimate.terms())
+    terms.push_back(fmt::format("{} {:.2g}", name, share));
+  return fmt::format("{} may be off by {:.2g} of its bound ({})", estimate.array, estimate.total(),
+                     fmt::join(terms, ", "));
+}
+
 Care care_needed(const Problem& problem, Gauges gauges) {
-  if (share_of_bound(problem, gauges) <= 1) return Care::least;
+  if (worst_estimate(problem, gauges).total() <= 1) return Care::least;
   for (SleepingBeat& beat : gauges.beats) {
     beat.passage.leak = {};
     if (!beat.passage.is_far) continue;
@@ -464,7 +486,7 @@ Care care_needed(const Problem& problem, Gauges gauges) {
     if (std::isinf(beat.passage.amplification)) beat.passage.amplification = 1;
     beat.passage.is_far = false;
   }
-  return share_of_bound(problem, gauges) <= 1 ? Care::usual : Care::dense;
+  return worst_estimate(problem, gauges).total() <= 1 ? Care::usual : Care::dense;
 }
 
 }  // namespace adhex::model

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "model/band/arrivals.hpp"
+#include "model/band/estimate.hpp"
 #include "model/band/width.hpp"
 #include "model/problem.hpp"
 
@@ -116,6 +117,9 @@ struct Gauges {
   std::map<std::string, GradientSize> gradients;    ///< By array_of().
   std::optional<GradientSize> second_conductivity;  ///< It need not be within any bound.
 };
+
+/// That of the array which may be furthest off.
+Estimate worst_estimate(const Problem& problem, const Gauges& gauges);
 
 /// With which band a gradient is computed.
 enum class Care : std::uint8_t {
