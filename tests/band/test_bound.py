@@ -56,8 +56,8 @@ def test_so_they_do_if_only_a_sources_gradient_is_small(tmp_path):
 
 
 def test_the_result_says_why_it_ran_again(tmp_path):
-    job = strip(tissue={"fibres": [3, 1, 0]})
-    score = well_fitted(tmp_path, Run(tmp_path, job | {"kind": "forward"}).times)
+    job = strip(tissue={"fibres": [1, 0, 0]})
+    score = cancelling(tmp_path, Run(tmp_path, job | {"kind": "forward"}).times)
     job["beat"] = 2 * [{"stimulus": job["beat"][0]["stimulus"]} | score]
-    (estimate,) = Run(tmp_path, estimated(job)).info["error_estimates"]
-    assert estimate["rounding"] > 1 > estimate["drift"] + estimate["kinks"] + estimate["leak"]
+    estimate = Run(tmp_path, job).info["error_estimates"][0]
+    assert estimate["slopes"] > 1 > estimate["drift"] + estimate["kinks"]
