@@ -66,8 +66,6 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [What lies between two rounds](rounds.md)
 - [Relaying edges and corners](relaying.md)
 - [The order of a node's tasks does not matter](task-order.md)
-- [What lies between two rounds](rounds.md)
-- [Relaying edges and corners](relaying.md)
 - [Fewer packets](packets.md)
 - [Cores that stay awake](awake-cores.md)
 - [The recomputation is work for idle time](recomputing-while-waiting.md)
@@ -230,6 +228,8 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The manual of 0.5.0: its promises and its length](manual-and-promises.md)
 - [Cases for the findings that had none](last-findings.md)
 - [Details that left the manual](inner-workings.md)
+- [A manual that a newcomer can follow](plain-manual.md)
+- [Rules and rare cases that left the manual in 0.6.0](rules-and-rare-cases.md)
 - [What the fixes since 0.4.0 cost](cost-of-fixes.md)
 - [Quicker checks](quicker-checks.md)
 

@@ -117,3 +117,11 @@ def test_the_architecture_lists_the_folders_in_their_order() -> None:
     table = (ROOT / "docs/architecture.md").read_text().partition("| folder | job |")[2]
     layers = (ROOT / "cmake/Layers.cmake").read_text().partition("set(ADHEX_LAYERS")[2]
     assert re.findall(r"^\| `(\w+)` \|", table, re.MULTILINE) == layers.partition(")")[0].split()
+
+
+def test_every_benchmark_is_named() -> None:
+    pages = [ROOT / "bench/README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]
+    named = set(re.findall(r"\w+\.(?:py|cpp)\b", "\n".join(page.read_text() for page in pages)))
+    scripts = {file.name for file in ROOT.glob("bench/*") if file.suffix in {".cpp", ".py"}}
+    assert len(scripts) > 5
+    assert scripts - named == set()

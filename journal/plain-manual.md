@@ -1,0 +1,1 @@
+# A manual that a newcomer can follow
