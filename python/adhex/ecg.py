@@ -29,6 +29,8 @@ def _parser() -> argparse.ArgumentParser:
     choose = parser.add_mutually_exclusive_group().add_argument
     choose("--like", type=finite, metavar="SECONDS", help="take the beats shaped as the one there")
     choose("--onset", type=finite, metavar="SECONDS", help="the same, and its complex begins there")
+    # It answers the refusal of a pulse that may be a spike. It is unset because a wrong answer cuts
+    # the complex or keeps a spike. Give it once you know the patient. See journal/median-beats.md.
     add("--paced", choices=["yes", "no"], help="whether a doubtful pulse is a pacemaker's spike")
     # Off, since exchanged electrodes give a wrong heart. Turn it on once someone has read the ECG
     # and found it sound, as in dextrocardia. See journal/median-beats.md.

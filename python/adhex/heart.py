@@ -73,6 +73,8 @@ def _parser() -> argparse.ArgumentParser:
     # Off, since trabeculae would bend the wall's fibres. Turn it on if the labels have none, and
     # the wall has a narrow thickening, which then keeps its depth. See journal/hearts.md.
     add("--compact", action="store_true", help="take no bump of the wall for a trabecula")
+    # It answers the refusal of a heart that lies as in a mirror. It is unset because a wrong answer
+    # winds the fibres the wrong way. Give it once you know the file's frame. See journal/hearts.md.
     add("--mirrored", choices=["yes", "no"], help="whether the file's frame is left-handed")
     return parser
 
