@@ -135,7 +135,31 @@ def low_passed(dice: Generator, rows: Array) -> Array:
     return np.asarray(forms[dice.integers(len(forms))])
 
 
-def ecg(dice: Generator, has_fault: bool, cluster: adhex.Cluster) -> Trial:
+def steeply_low_passed(dice: Generator, rows: Array) -> Array:
+    """By forms that a fit lacks. The strip began long before the beat, so a filter may ring."""
+    cutoff, order = int(dice.choice([20, 25, 30, 35, 40, 45])), int(dice.integers(3, 9))
+    strip = np.pad(rows, [(0, 0), (200, 200)], "edge")
+    sections = [
+        signal.butter(order, cutoff, fs=1000, output="sos"),
+        signal.cheby1(order, 0.5, cutoff, fs=1000, output="sos"),
+        signal.ellip(order, 0.2, 50, cutoff, fs=1000, output="sos"),
+    ][dice.integers(3)]
+    forms = [
+        signal.sosfilt(sections, strip),
+        signal.sosfiltfilt(sections, strip),
+        signal.sosfiltfilt(sections, strip),
+        ndimage.convolve1d(strip, signal.firwin(2 * (order * 500 // cutoff) + 1, cutoff, fs=1000)),
+        signal.savgol_filter(strip, 2 * (500 // cutoff) + 1, 2),
+    ]
+    return np.asarray(forms[dice.integers(len(forms))][:, 200:-200])
+
+
+def ecg(
+    dice: Generator,
+    has_fault: bool,
+    cluster: adhex.Cluster,
+    filtered: Callable[[Generator, Array], Array] = low_passed,
+) -> Trial:
     cells, angle = int(dice.integers(26, 36)), dice.uniform(0, np.pi)
     scale = tissue(dice, cells, 0.6, ["flat", "flat", "flat", "scar"])
     true = {"sigma_l": 0.6 * scale, "sigma_t": 0.3 * scale}
@@ -154,15 +178,19 @@ def ecg(dice: Generator, has_fault: bool, cluster: adhex.Cluster) -> Trial:
     truth = cluster.run(job)
     rows = truth.signals()
     noise = dice.choice([0.005, 0.015, 0.03, 0.03]) * abs(rows).max()
-    rows = dice.normal(low_passed(dice, rows) if has_fault else rows, noise)
+    rows = dice.normal(filtered(dice, rows) if has_fault else rows, noise)
     guess = dice.uniform(0.75, 1.3)
     keys = {"observed_signals": rows} | ({"signal_offset": 0} if dice.random() < 0.3 else {})
     job = fitted(job, truth.activation(), {"sigma_l": 0.6 * guess, "sigma_t": 0.3 * guess}, [keys])
     return Trial(cluster.run(job), 0.6 * scale, 0.25)
 
 
+def steep(dice: Generator, has_fault: bool, cluster: adhex.Cluster) -> Trial:
+    return ecg(dice, has_fault, cluster, steeply_low_passed)
+
+
 KINDS: dict[str, Callable[[Generator, bool, adhex.Cluster], Trial]] = {
-    one.__name__: one for one in (anisotropy, crossing, window, ecg)
+    one.__name__: one for one in (anisotropy, crossing, window, ecg, steep)
 }
 
 

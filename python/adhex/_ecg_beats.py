@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import interpolate, ndimage, signal
 
+from ._ecg_onset import LEVEL_MS, onset_in
 from ._ecg_spikes import Spike, spikes_in
 from ._errors import BadInputError
 from ._result import Array
@@ -34,17 +35,10 @@ _MOST_DIFFERENCE = 0.35  # Between complexes of one shape, against their size.
 _MOST_TEMPLATES = 40
 _BEFORE_MS, _AFTER_MS = 200, 600  # Of a beat, from the middle of its complex.
 _EARLIEST_MS = 300  # Before that middle, since a wide complex may be steepest at its end.
-_AT_REST, _SURELY_AT_REST = 0.2, 0.13  # Of a complex's size.
-_MOSTLY_AT_REST_MS = 300  # After the middle. The median of a shorter beat may be no level of rest.
-_LONG_AT_REST_MS = 450  # That of a longer one surely is.
 _SIZES_MV = (0.03, 20)  # Of a complex, in its largest lead.
 _MOST_PASSES = 4
 _STIMULUS_MS = (-100, 35)  # From an onset, which may have been put at the foot of its spike.
 _USUAL_MIDDLE_MS = 80  # After the onset.
-_BEFORE_ONSET_MS = 160
-_MOST_T_SLOPE, _MOST_T_HEIGHT = 0.25, 0.45  # Of a complex's.
-_QUIET_MS, _SEARCHED_MS = 12, 140
-_LEVEL_MS = np.arange(-24, -4)  # From the onset. It is a period of 50 Hz.
 
 
 @dataclass(frozen=True)
@@ -90,6 +84,12 @@ class _Complexes:
         sharp = _filtered(leads, [3, 40], "bandpass")
         return cls(found, _of_one_shape(sharp, whole, found, like), is_gap)
 
+    def cycle(self) -> int:
+        """The usual ms from the complex before one of the beats."""
+        earlier = np.searchsorted(self.found, self.beats - 100) - 1
+        pauses = (self.beats - self.found[earlier])[earlier >= 0]
+        return int(np.median(pauses)) if len(pauses) else _SLOWEST_BEAT_MS
+
     def median(self, leads: Array) -> Array:
         """The next complex, and all that follows it, is no part of a beat."""
         found, beats = self.found, self.beats
@@ -125,7 +125,7 @@ def median_beat(values: Array, rate: float, hints: Hints) -> MedianBeat:
         if tops := [spike.top for spike in spikes if spike.is_leading and spike.is_large]:
             stimuli = stimuli or np.add.outer(chosen.beats - _EARLIEST_MS, tops).ravel().tolist()
     found, beats, median = chosen.found, chosen.beats, chosen.median
-    onset = _onset_of(rough, beats, hints, stimuli)
+    onset = _onset_of(rough, chosen, hints, stimuli)
     leads = leads - _baseline(leads, beats + onset)
     typical = median(leads)
     complexes = leads[beats[:, None] + _COMPARED_MS] - typical[_EARLIEST_MS + _COMPARED_MS]
@@ -248,14 +248,15 @@ def _of_one_shape(sharp: Array, times: _Times, all_times: _Times, like: float | 
     return np.clip(beats, _BEFORE_MS, None)
 
 
-def _onset_of(beat: Array, middles: _Times, hints: Hints, stimuli: list[int]) -> int:
+def _onset_of(beat: Array, chosen: _Complexes, hints: Hints, stimuli: list[int]) -> int:
     """From the middle of the complex."""
+    middles = chosen.beats
     if hints.onset is not None:
         onsets = round(hints.onset * RATE_HZ) - middles
         if not len(onsets := onsets[(onsets < 0) & (onsets >= -_EARLIEST_MS)]):
             raise BadInputError(f"no complex is steep within {_EARLIEST_MS} ms after --onset")
         return int(onsets[0])
-    if (onset := _onset_in(beat)) is None:
+    if (onset := onset_in(beat, _EARLIEST_MS, chosen.cycle())) is None:
         raise BadInputError(
             "the leads do not rest before a complex, so its onset can't be told from the wave "
             "before it; give the time at which one complex begins, as --onset SECONDS"
@@ -266,54 +267,10 @@ def _onset_of(beat: Array, middles: _Times, hints: Hints, stimuli: list[int]) ->
     return onset - _EARLIEST_MS + (max(int(lags.min()), 0) if len(lags) else 0)
 
 
-def _onset_in(beat: Array) -> int | None:
-    """The end of the last quiet stretch before the complex's first steep slope.
-
-    A wide complex may have a level top before that slope, which is quiet but far from rest. In a
-    fast rhythm no level is surely that of rest, so there may be no answer.
-    """
-    slopes = np.linalg.norm(signal.savgol_filter(beat, 9, 2, deriv=1, axis=0), axis=1)
-    first, last = _EARLIEST_MS - 120, _EARLIEST_MS + 60
-    steepest = slopes[first:last].max()
-    steep = first + int((slopes[first:] > 0.4 * steepest).argmax())
-    restless = ndimage.maximum_filter1d(slopes, _QUIET_MS, origin=(_QUIET_MS - 1) // 2)
-
-    def last_quiet(end: int) -> int:
-        start = max(end - _SEARCHED_MS, -int(_LEVEL_MS[0]))
-        threshold = 1.5 * np.quantile(restless[start:end], 0.25) + 0.02 * steepest
-        return start + int(np.flatnonzero(restless[start:end] <= threshold)[-1])
-
-    onset = last_quiet(steep)
-    if len(beat) >= _EARLIEST_MS + _MOSTLY_AT_REST_MS:
-        heights = np.linalg.norm(beat - np.median(beat, axis=0), axis=1)
-        at_rest = np.flatnonzero(heights[: onset + 1] < _AT_REST * heights[first:last].max())
-        if len(at_rest) and -_LEVEL_MS[0] < at_rest[-1] < onset:
-            onset = last_quiet(int(at_rest[-1]))
-        # A P wave has ended by the onset. A low wave that has not may be the complex's own.
-        lowest = heights[max(onset - _BEFORE_MS, 0) : onset].min()
-        if heights[onset] > max(_SURELY_AT_REST * heights[first:last].max(), 3 * lowest):
-            return None
-    if len(beat) >= _EARLIEST_MS + _LONG_AT_REST_MS:
-        return onset
-    # A large wave just before the onset must be a T wave: slow, and from a level that the complex
-    # has come back to.
-    swings = np.linalg.norm(beat - beat[onset], axis=1)
-    before, peak = (
-        slice(max(onset - _BEFORE_ONSET_MS, 0), onset),
-        onset + swings[onset:last].argmax(),
-    )
-    if swings[before].max() < _AT_REST * swings[peak]:
-        return onset
-    comes_back = (swings[peak:] < _AT_REST * swings[peak]).sum() > _QUIET_MS
-    is_low = swings[before].max() < _MOST_T_HEIGHT * swings[peak]
-    is_slow = slopes[before].max() < _MOST_T_SLOPE * steepest
-    return onset if comes_back and is_low and is_slow else None
-
-
 def _baseline(leads: Array, onsets: _Times) -> Array:
     """A spline through the level just before each complex, when the ventricles are at rest."""
-    levels = leads.take(onsets[:, None] + _LEVEL_MS, axis=0, mode="clip").mean(axis=1)
+    levels = leads.take(onsets[:, None] + LEVEL_MS, axis=0, mode="clip").mean(axis=1)
     if len(onsets) == 1:
         return np.asarray(levels)
-    spline = interpolate.CubicSpline(onsets + _LEVEL_MS.mean(), levels, bc_type="natural")
+    spline = interpolate.CubicSpline(onsets + LEVEL_MS.mean(), levels, bc_type="natural")
     return np.asarray(spline(np.arange(len(leads))))

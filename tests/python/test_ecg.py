@@ -154,8 +154,15 @@ def regular(shape, cycle):
 
 @pytest.mark.parametrize(
     ("cycle", "steep_at", "height"),
-    [(420, 150, 1), (360, 150, 1), (470, 120, 1.5), (800, 140, 0.4)],
+    [(420, 150, 1), (470, 120, 1.5), (800, 140, 0.4), (480, 150, 0.4)],
 )
+def test_a_level_top_is_no_rest(cycle, steep_at, height, capsys):
+    table = regular(partial(level_topped, steep_at=steep_at, height=height), cycle)
+    of_table(table, "--electrodes-checked")
+    assert 0 <= lateness(capsys, cycle) < 20
+
+
+@pytest.mark.parametrize(("cycle", "steep_at", "height"), [(360, 150, 1), (380, 140, 0.4)])
 def test_an_onset_that_follows_no_rest_must_be_given(cycle, steep_at, height, capsys):
     table = regular(partial(level_topped, steep_at=steep_at, height=height), cycle)
     assert "--onset SECONDS" in refusal(table, capsys)
@@ -164,11 +171,33 @@ def test_an_onset_that_follows_no_rest_must_be_given(cycle, steep_at, height, ca
     assert abs(median[:200:2].to_numpy() - true).max(axis=None) < 0.1
 
 
+def with_first_wave(ms, kind, height):
+    """A narrow beat, which a level wave of that many mV leads by 90 ms."""
+    first = np.sin(np.pi / 2 * np.interp(ms, [0, 50, 90, 180], [0, 1, 1, 0])) ** 2
+    later = np.where(ms < 90, -999, np.maximum(ms - 90, 1.8 * ms - 234))
+    return beat(later) + np.outer(first, [height, -height] * 4)
+
+
+def lateness(capsys, cycle):
+    """Of the onset that was printed for a regular strip."""
+    begins = re.search(r"begin at ([\d.]+)", capsys.readouterr().out)[1]
+    return (1000 * float(begins) - 1000 + 20) % cycle - 20
+
+
+@pytest.mark.parametrize("cycle", [400, 480, 700])
+def test_a_low_first_wave_is_part_of_its_complex(cycle, capsys):
+    of_table(regular(partial(with_first_wave, height=0.35), cycle))
+    assert 0 <= lateness(capsys, cycle) < 20
+
+
+def test_a_first_wave_that_may_be_the_atrias_needs_an_option(capsys):
+    assert "--onset" in refusal(regular(partial(with_first_wave, height=0.2), 420), capsys)
+
+
 @pytest.mark.parametrize("cycle", [340, 420])
 def test_a_fast_rhythm_that_rests_needs_no_option(cycle, capsys):
     of_table(regular(beat, cycle))
-    begins = re.search(r"begin at ([\d.]+)", capsys.readouterr().out)[1]
-    assert 0 <= (1000 * float(begins) - 1000) % cycle < 8
+    assert 0 <= lateness(capsys, cycle) < 8
 
 
 def with_spikes(table, onsets, spikes, hz, order=2, run=signal.sosfilt):

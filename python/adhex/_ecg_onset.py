@@ -1,0 +1,87 @@
+"""Where the QRS complex of a median beat begins. Here a sample is a millisecond.
+
+It begins at the end of the last quiet stretch before its first steep slope, if that is at the level
+of rest. But a wide complex may begin with a low wave whose top is quiet too. A recorder keeps no
+absolute level, so rest is told by the course since the last complex: P and T waves come back to
+where they began, and a first wave does not. The figures are in journal/median-beats.md.
+"""
+
+import numpy as np
+from scipy import ndimage, signal
+
+from ._result import Array
+
+LEVEL_MS = np.arange(-24, -4)  # From the onset. It is a period of 50 Hz.
+
+_STEEP_MS = (-120, 60)  # From the middle of the complex: where its first steep slope may lie.
+_LATEST_STEEP_MS, _LONGEST_END_MS = 120, 80  # After that middle, and after the last such slope.
+_STEEP = 0.4  # Of the steepest slope.
+_QUIET_MS, _SEARCHED_MS = 12, 140
+_SMOOTHING_MS = 4
+_LONGEST_FIRST_WAVE_MS = 180
+_LEAST_FIRST_WAVE, _LEAST_T_WAVE = 0.08, 0.04  # Of the complex.
+_HIGHEST_P_MV = 0.3
+_SHORTEST_T_MS, _LONGEST_ST_MS = 70, 130  # From the end of a complex.
+_STILL, _STILL_MS = 0.12, [True] * 25
+_MOSTLY_AT_REST_MS = 450  # Between two complexes.
+_MOST_DETOUR = 1.6
+_NEAR_REST, _NEW_LEVEL = 0.4, 0.55  # Of a first wave's height.
+
+
+def onset_in(beat: Array, middle: int, cycle: int) -> int | None:
+    """None if the wave before the first steep slope may be the complex's own or another."""
+    slopes = np.linalg.norm(signal.savgol_filter(beat, 9, 2, deriv=1, axis=0), axis=1)
+    first, last = middle + _STEEP_MS[0], middle + _STEEP_MS[1]
+    steepest = slopes[first:last].max()
+    steep = first + np.flatnonzero(slopes[first : middle + _LATEST_STEEP_MS] >= _STEEP * steepest)
+    restless = ndimage.maximum_filter1d(slopes, _QUIET_MS, origin=(_QUIET_MS - 1) // 2)
+
+    start = max(steep[0] - _SEARCHED_MS, -LEVEL_MS[0])
+    before, after = restless[start : steep[0]], restless[steep[-1] :][:_LONGEST_END_MS]
+    is_quiet = before <= 1.5 * np.quantile(before, 0.25) + 0.02 * steepest
+    onset = int(start + np.flatnonzero(is_quiet)[-1])
+    end = steep[-1] + (after <= 1.5 * after.min() + 0.05 * steepest).argmax()
+
+    smooth, top = ndimage.gaussian_filter1d(beat, _SMOOTHING_MS, axis=0), onset - _SMOOTHING_MS
+    between = np.vstack([smooth[end:cycle], smooth[max(end - cycle, 0) : top]])
+    size = np.linalg.norm(beat[onset:last] - beat[onset], axis=1).max()
+    if (length := _first_wave_in(between, size)) == 0:
+        return onset
+    return None if length is None or top - length < -LEVEL_MS[0] else top - length
+
+
+def _first_wave_in(between: Array, size: float) -> int | None:
+    """The ms of the next complex's own wave at the end of the rows between two complexes' steep
+    parts. None if that may as well be an atrial wave, or the fall of a raised ST segment."""
+    if len(between) <= _SHORTEST_T_MS:
+        return None
+
+    def distances(level: Array) -> Array:
+        return np.asarray(np.linalg.norm(between - level, axis=1))
+
+    speeds, ms = np.linalg.norm(np.gradient(between, axis=0), axis=1), np.arange(len(between))
+    paces = speeds / np.maximum.accumulate(speeds[::-1] + 1e-12)[::-1]
+    rises, is_slow = distances(between[-1]), len(between) > _MOSTLY_AT_REST_MS
+    from_rest = distances(np.median(between, axis=0) if is_slow else between[0])
+    is_foot = (paces < _STEEP) & (rises > _LEAST_FIRST_WAVE * size)
+    is_foot &= ms >= max(len(between) - _LONGEST_FIRST_WAVE_MS, _SHORTEST_T_MS)
+    if not is_foot.any():
+        return 0
+    # An ST segment may lie at the first wave's level. No T wave has so long a level top.
+    is_still = is_foot & ndimage.binary_opening((paces < _STILL) & (ms > _LONGEST_ST_MS), _STILL_MS)
+    feet = np.flatnonzero(is_still if is_still.any() else is_foot)
+    foot = feet[from_rest[feet].argmin()]
+    is_ventricular = abs(between[-1] - between[foot]).max() > _HIGHEST_P_MV
+    if not is_ventricular and speeds[foot:].sum() > _MOST_DETOUR * rises[foot]:
+        return 0
+    starts_at_rest = from_rest[foot] < _NEAR_REST * from_rest[-1]
+    is_new_level = rises[:foot].min() > _NEW_LEVEL * rises[foot]
+    has_left_rest = from_rest[-1] > _LEAST_FIRST_WAVE * size and (starts_at_rest or is_new_level)
+    if not (has_left_rest or is_still[foot]):
+        return 0
+    from_foot = distances(between[foot])
+    t_wave = np.minimum(from_rest, from_foot)[:foot].max()
+    has_had_t_wave = is_slow or t_wave > max(_LEAST_T_WAVE * size, from_rest[foot])
+    if not (is_ventricular and starts_at_rest and has_had_t_wave):
+        return None
+    return len(between) - int(ms[(paces < _STEEP) & (from_foot < rises[foot] / 2)][-1])
