@@ -210,6 +210,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The Larchmont run against its budget](larchmont-budget.md)
 - [The banded run on real machines: where its time goes](banded-larchmont.md)
 - [Runs before release 0.2.0](earlier-runs.md)
+- [Figures of fits and of accuracy before 0.6.0](earlier-fits.md)
 
 ## Building and checking
 
