@@ -14,7 +14,7 @@ Without its known issues the manual had 38,710 words in 0.5.0, and 49,481 before
 | split the three pages of over 4,000 words | it saves nothing, and code and tests name those pages |
 | **state fewer rules, each in whole sentences** | chosen |
 
-A rule stayed if a user chooses something by it: a key, a format, a size limit, or what to do after a fault. It left if only adhex acts on it, or if a message states it at the moment when it matters. So the verdict's thresholds, the readers' reasons for a refusal, and twelve tables of "Rare cases" are now [in the journal](rules-and-rare-cases.md), as are [the older figures](earlier-fits.md).
+A rule stayed if a user chooses something by it: a key, a format, a size limit, or what to do after a fault. It left if only adhex acts on it, or if a message states it at the moment when it matters. So the verdict's thresholds, the readers' reasons for a refusal, and ten pages' "Rare cases" are now [in the journal](rules-and-rare-cases.md), as are [the older figures](earlier-fits.md).
 Tables whose entries had grown into paragraphs became paragraphs.
 
 | page | words before | after |
@@ -37,11 +37,12 @@ The cost is that some true behaviour is no longer in the manual. Someone who wan
 | unit | of a measurement | a job's machines |
 | line | of text | a history of the records; waiting |
 | step | of time | an iteration |
+| wall | of the heart, but for a fit's *false wall* | the grid's edge |
 | lead | of an ECG | a pacing site |
 
 Names that programs read, such as `sample-marks` and `place_in_line`, stay. So do the code's own words, which the architecture explains.
 
 ## What went wrong
-- A script listed each name in backticks that the old pages had and the new ones lacked. The first draft had lost eight keys and options, among them `archive_every=` and `gradient_norm`. They are back.
+- A script listed each name in backticks that the old pages had and the new ones lacked. The first draft had lost several keys and options, among them `archive_every=` and `gradient_norm`. They are back.
 - The README's picture needed the ECG tutorial without the line that keeps it quick. Its intervals then held 67% of the true times, where the tested, shortened fit holds 99%. So the tutorial's test says little about a full fit's intervals.
 - No person has read the new pages. A model wrote them, and judged that they are clearer.
