@@ -7,7 +7,7 @@ import time
 from cases.crowd.kit import CONTROL, dense_run, end, user, write
 from cases.harness.cluster import cluster
 
-with cluster(3, "114MiB") as c:
+with cluster(3, "67MiB") as c:
     ana, bob = user(c, "ana"), user(c, "bob")
     medium = write(c.root / "medium", dense_run([64, 64, 32], [2, 1, 1], 72_000))
     wide = write(c.root / "wide", dense_run([138, 128, 60], [3, 4, 1], 200))

@@ -8,7 +8,7 @@ from cases.known.kit import end
 
 with lab(3, disk_mib=256) as c:
     c.up()
-    large = forward(c.root / "a.json", [128] * 3, 4, resources={"memory_per_node": "250MiB"})
+    large = forward(c.root / "a.json", [128] * 3, 4, resources={"memory_per_node": "174MiB"})
     small = forward(c.root / "b.json", [128] * 3)
     if not CONTROL:
         c.kill("h2")

@@ -18,7 +18,7 @@ def work(steps):
         ended.append(id)
 
 
-with cluster(4, "114MiB") as c:
+with cluster(4, "67MiB") as c:
     wide = write(c.root / "wide", dense_run([138, 128, 60], [3, 4, 1], 900_000))
     widest = write(c.root / "widest", dense_run([184, 128, 60], [4, 4, 1], 900_000))
     c.kill("n3")

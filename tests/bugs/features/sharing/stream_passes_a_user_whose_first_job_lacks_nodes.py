@@ -15,7 +15,7 @@ def submit_bobs(is_over=lambda: False):
     return said["state"] != "queued"
 
 
-with cluster(4, "114MiB") as c:
+with cluster(4, "67MiB") as c:
     ana, bob = user(c, "ana"), user(c, "bob")
     short = write(c.root / "short", dense_run([64, 64, 32], [1, 1, 1], 4000))
     wide = write(c.root / "wide", dense_run([138, 128, 60], [3, 4, 1], 200))

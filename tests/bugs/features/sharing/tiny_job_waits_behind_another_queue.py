@@ -7,7 +7,7 @@ import time
 from cases.crowd.kit import CONTROL, dense_run, end, user, write
 from cases.harness.cluster import cluster
 
-with cluster(3, "114MiB") as c:
+with cluster(3, "67MiB") as c:
     ana, bob, cy = (user(c, name) for name in ("ana", "bob", "cy"))
     long = write(c.root / "long", dense_run([96, 64, 32], [3, 1, 1], 9_000_000))
     wide = write(c.root / "wide", dense_run([138, 128, 60], [3, 4, 1], 200))

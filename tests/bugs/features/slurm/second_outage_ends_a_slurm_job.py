@@ -15,7 +15,7 @@ def scratch():
 
 with real_slurm(3) as slurm:
     write(slurm.home, dense_run([138, 128, 60], [3, 4, 1], 9_000_000))
-    slurm.submit("--nodes=3", "--mem=250M")
+    slurm.submit("--nodes=3", "--mem=150M")
     known = set()
     for _ in range(1 if CONTROL else 2):
         slurm.until(lambda known=known: len(scratch() - known) == 2, 200)  # All three have a node.

@@ -26,7 +26,7 @@ def scratch():
 
 with real_slurm(3) as slurm:
     (slurm.home / "own.py").write_text(PROGRAM)
-    slurm.submit("--nodes=3", "--mem=250M", command=f"{sys.executable} own.py")
+    slurm.submit("--nodes=3", "--mem=150M", command=f"{sys.executable} own.py")
     known = set()
     for _ in range(1 if CONTROL else 2):
         slurm.until(lambda known=known: len(scratch() - known) == 2, 200)  # All three have a node.
