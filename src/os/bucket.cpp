@@ -33,7 +33,7 @@ struct Part {
 };
 
 /// From a Content-Range, "bytes FIRST-LAST/SIZE". The status says nothing, since some servers give
-/// a part with 200. An answer without that header is the whole object.
+/// a part with 200.
 Part part_in(std::string_view content_range) {
   Part part;
   const auto read_after = [&](char mark, std::uint64_t& number) {
@@ -63,6 +63,7 @@ class BucketStore final : public ObjectStore {
 
   Bytes get(const std::string& key, const std::string& name, Archive::Range range,
             const Callback& advanced) override {
+    constexpr long partial = 206;
     constexpr long beyond_object = 416;
     S3Client::Request request = request_for("GET", key, name);
     request.advanced = advanced;
@@ -73,8 +74,10 @@ class BucketStore final : public ObjectStore {
     Curl::Response response = client_.send(request);
     if (response.status == beyond_object) return {};
     const std::string stated = response.headers["content-range"];
+    const bool is_part = response.status == partial || response.body.size() == range.size;
     const Bytes bytes = Bytes::adopt(body_of(std::move(response), "read", request));
-    const Part part = part_in(stated);
+    // A proxy may drop that header, and a server that ignores ranges sends the whole object.
+    const Part part = stated.empty() ? Part{.first = is_part ? range.first : 0} : part_in(stated);
     const std::uint64_t end = part.first + bytes.size();
     // Otherwise a sound object would be called cut off.
     if (part.first > range.first ||

@@ -52,7 +52,8 @@ class Bucket(BaseHTTPRequestHandler):
         status, body = self.answer()
         self.send_response_only(status)
         for header in self.said.items():
-            self.send_header(*header)
+            if header[0] != self.server.dropped:
+                self.send_header(*header)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         slow = self.server.slow_bytes if "result-" in self.path and ".entry" in self.path else 0
@@ -72,7 +73,7 @@ class Bucket(BaseHTTPRequestHandler):
 def bucket(monkeypatch):
     with ThreadingHTTPServer(("127.0.0.1", 0), Bucket) as server:
         server.objects, server.fault = {}, lambda _method, _name: None
-        server.slow_bytes, server.part, server.said = 0, None, {}
+        server.slow_bytes, server.part, server.said, server.dropped = 0, None, {}, ""
         url = f"http://127.0.0.1:{server.server_port}"
         for name, value in S3Server(None, url, None).environment.items():
             monkeypatch.setenv(name, value)
@@ -107,8 +108,9 @@ def test_a_new_fit_needs_nothing_of_another_job(bucket, job, tmp_path, error):
     assert error[1] in run(write_job(tmp_path / "fit", kind="fit", iterations=1), tmp_path / "new")
 
 
-@pytest.mark.parametrize("earlier", [0, 100])
-def test_a_part_is_placed_by_its_range_whatever_the_status(bucket, job, tmp_path, earlier):
+@pytest.mark.parametrize(("earlier", "dropped"), [(0, ""), (100, ""), (0, "Content-Range")])
+def test_a_part_is_placed_whatever_the_status(bucket, job, tmp_path, earlier, dropped):
+    bucket.dropped = dropped
     bucket.part = lambda first, last: (max(first - earlier, 0), last)
     run(job, tmp_path / "first")
     words = "run", job, "--out", tmp_path / "again", "--archive", "s3://lab", "--nodes", 2
