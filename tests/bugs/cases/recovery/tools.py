@@ -14,6 +14,7 @@ import numpy as np
 
 now = time.monotonic
 ENDED = ("done", "refused", "cancelled")
+ESTIMATED = 1.001e-12  # With any looser tolerance than the default, estimates guard the band.
 
 
 def job(
@@ -43,7 +44,8 @@ def job(
 
 def save_last_time(folder, path):
     """Records only a result's last activation, 0.01 ms late. Past 113 ms, that time's last bit
-    could take the loss past its bound, so the beat is run again densely after its forward pass."""
+    could take the loss past its bound. So with the `tolerance` ESTIMATED, the beat is run again
+    densely after its forward pass."""
     times = np.load(folder / "activation_0.npy")
     last = np.arange(times.size).reshape(times.shape) == np.nanargmax(times)
     np.save(path, np.where(last, times + 0.01, np.nan))

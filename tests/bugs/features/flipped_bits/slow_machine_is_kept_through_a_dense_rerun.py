@@ -8,7 +8,7 @@ import time
 
 from cases.core.kit import CONTROL, note_of
 from cases.harness.cluster import cluster
-from cases.recovery.tools import job, now, result, save_last_time, verdict, wait
+from cases.recovery.tools import ESTIMATED, job, now, result, save_last_time, verdict, wait
 
 steps = []
 
@@ -25,7 +25,8 @@ with cluster(4, "2GiB") as c:
     path = job(c.root / "job.toml", steps=16000, **size)
     save_last_time(next(c.root.glob("out-*")), c.root / "near.npy")
     text = path.read_text().replace("10.0", '"near.npy"')
-    path.write_text(text.replace("[time]", "[time]\ndense=true") if CONTROL else text)
+    key = "dense=true" if CONTROL else f"tolerance={ESTIMATED}"
+    path.write_text(text.replace("[time]", f"[time]\n{key}"))
     id = c.one("submit", path)["id"]
     if not CONTROL:
         s = wait(c, id, has_gone_back, 120)

@@ -6,7 +6,7 @@ import json
 
 import numpy as np
 from cases.harness.hosts import lab, until
-from cases.recovery.tools import save_last_time, verdict
+from cases.recovery.tools import ESTIMATED, save_last_time, verdict
 from cases.residue.kit import CONTROL, now, outcome, saved, seen, start
 
 SHAPE, STEPS = (144, 64, 48), 12000
@@ -23,7 +23,7 @@ with lab(3) as c:
         "kind": "forward",
         "accept": ["all"],
         "grid": {"shape": SHAPE, "spacing": 0.25, "blocks": [3, 1, 1], "mask": "mask.npy"},
-        "time": {"dt": 0.03, "steps": STEPS},
+        "time": {"dt": 0.03, "steps": STEPS, "tolerance": ESTIMATED},
         "tissue": {"sigma_l": 0.3, "sigma_t": 0.1},
         "beat": [{"stimulus": [ball]}],
     }

@@ -3,7 +3,7 @@ the first are lost, so the job goes back to its start. `result.json` must still 
 undisturbed figures."""
 
 from cases.harness.cluster import cluster
-from cases.recovery.tools import job, result, save_last_time, verdict, wait
+from cases.recovery.tools import ESTIMATED, job, result, save_last_time, verdict, wait
 
 with cluster(3) as c:
     path = job(
@@ -16,7 +16,7 @@ with cluster(3) as c:
         stimulus=",start=70",
         more="[resources]\nsave_every=256\n",
     )
-    text = path.read_text()
+    text = path.read_text().replace("[time]", f"[time]\ntolerance={ESTIMATED}")
     path.write_text(text.replace("observed=10.0\noffset=0\n", ""))
     c.one("result", c.one("submit", path)["id"], "--out", c.root / "truth")
     save_last_time(c.root / "truth", c.root / "near.npy")
