@@ -73,6 +73,7 @@ class Cluster:
         self._on_trial_until = 0.0
         self._only_machine = ""
         self._has_given_ids = False
+        self._unarchived: weakref.WeakSet[Future] = weakref.WeakSet()  # New nodes would lose them.
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy is another client of the same cluster, and does not keep a temporary one alive."""
@@ -94,6 +95,8 @@ class Cluster:
 
     def submit(self, job: JobLike, *, queue: str = "", key: str = "") -> Future:
         """Returns once the job and its inputs are on the cluster. One `key` makes one job."""
+        if self._only_machine:
+            self._replace_nodes(self._connection, "would be alone for good")
         self._keep_nodes()
         submission, inputs = prepare(as_job(job), self._connection)
         tie = Tie(attended=False)
@@ -122,25 +125,26 @@ class Cluster:
         archive = self._archive if archive is None else archive
         if archive is None:
             return self._run(as_job(job), queue, keep_result=True)
-        has_moved = False
+        if self._only_machine and time.monotonic() > self._on_trial_until:
+            self._replace_nodes(self._connection, "has been alone for long")
         while True:
             connection = self._connection
             try:
                 return self._run_archived(as_job(job), queue, archive, archive_every)
             except Error as error:
-                lacks_room = has_moved and isinstance(error, BadInputError)
-                if not self._slurm or not self._replace_nodes(connection, lacks_room=lacks_room):
+                why_all = "can't run the job alone" if isinstance(error, BadInputError) else ""
+                if not self._slurm or not self._replace_nodes(connection, why_all):
                     raise
-                has_moved = True
 
-    def _keep_nodes(self) -> None:
+    def _keep_nodes(self, job: Future | None = None) -> None:
         """The caller may get a job's id, which new nodes would give to another job."""
         with self._replacing:
-            self._has_given_ids = True
+            self._has_given_ids |= job is None or job._connection is self._connection
 
-    def _replace_nodes(self, failed: _core.Connection, *, lacks_room: bool) -> bool:
+    def _replace_nodes(self, failed: _core.Connection, why_all: str) -> bool:
         """Whether there are new nodes, because `failed` has too few left.
 
+        With `why_all`, a machine that has gone on alone takes the others back.
         The machines are chosen as in app::run_on_nodes.
         """
         with self._replacing:
@@ -154,14 +158,15 @@ class Cluster:
                 _log.warning(
                     "only %s is left, so the job goes on %s, from its archive", survivor, where
                 )
-            elif lacks_room and self._only_machine:
+            elif why_all and self._only_machine and not self._unarchived:
                 only = ""
-                _log.warning("%s can't run the job alone, so all are tried", self._only_machine)
+                _log.warning("%s %s, so all are tried", self._only_machine, why_all)
             else:
                 return False
             failed.close()
             self._connection = _core.Connection(_PROGRAM, 1, self._threads, True, only)
             self._unwanted = UnwantedJobs(self._connection)
+            self._unarchived.clear()
             self._only_machine = only
             self._on_trial_until = time.monotonic() + _SECONDS_TO_PROVE_SOUND
             return True
@@ -222,7 +227,7 @@ class Cluster:
                 for job in reversed(jobs):
                     goes_on = tie.archive and job._connection.last_survivor()
                     if _ending.keep(job, error) and not goes_on:
-                        self._keep_nodes()
+                        self._keep_nodes(job)
             elif jobs:
                 _ending.end(jobs[-1], lacks=False)
             raise
@@ -280,6 +285,8 @@ class Cluster:
         self._log_once(json.loads(submission.describe())["notes"])
         future = Future(self._connection, *self._connection.submit(submission, queue, key, tie))
         future._has_archive = tie.archive is not None
+        if not future._has_archive:
+            self._unarchived.add(future)
         return future
 
     def _log_once(self, notes: list[str]) -> None:

@@ -7,6 +7,7 @@ import select
 import signal
 import subprocess
 import sys
+from itertools import takewhile
 from pathlib import Path
 
 import pytest
@@ -205,6 +206,44 @@ def test_new_nodes_start_after_an_outage_and_then_only_the_survivor(fit, allocat
     assert "only 127.0.0.1 is left, so the job goes on there" in said
     assert ("can't run the job alone" not in said) == fits
     assert read_result(run.out)["digest"] == fit[1]["digest"]
+
+
+@pytest.mark.parametrize(
+    ("then", "why"),
+    [
+        ("cluster.run(large)", "can't run the job alone"),
+        ("cluster._on_trial_until = 0; cluster.run(small)", "has been alone for long"),
+        ("cluster.submit(small).wait()", "would be alone for good"),
+    ],
+)
+def test_a_cluster_takes_its_machines_back(job, allocation, then, why):
+    allocation.resize(2)
+    allocation.show([1, 2])
+    allocation.set("SLURM_MEM_PER_CPU", "150")
+    process = start_python(f"""import sys, time
+small = '{job}'
+large = dict(
+    kind="forward",
+    grid=dict(shape=[138, 128, 60], spacing=0.25, blocks=[4, 4, 1]),
+    time=dict(dt=0.03, steps=2, dense=True),
+    tissue=dict(sigma_l=0.3, sigma_t=0.1),
+    beat=[dict(stimulus=[dict(center=[1, 1, 1], radius=1.5, duration=2, amplitude=0.5)])],
+)
+cluster = adhex.Cluster(slurm=True, archive='{allocation.folder}/archive')
+for _ in range(2):
+    print("ready", file=sys.stderr)
+    while cluster._connection.can_compute():
+        time.sleep(0.05)
+    cluster.run(small)
+assert len(cluster.status()["nodes"]) == 1
+{then}
+assert len(cluster.status()["nodes"]) == 2
+""")
+    for _ in range(2):
+        said = list(takewhile(lambda line: line != "ready\n", process.stderr))
+        assert tasks_of(process), said
+        os.kill(children(tasks_of(process)[1])[0], signal.SIGKILL)
+    assert f"127.0.0.1 {why}, so all are tried" in finish(process).stderr
 
 
 def test_an_id_names_the_same_job_after_a_loss(job, fit, allocation):
