@@ -92,3 +92,11 @@ In a profile of half that grid, checking and cutting the six fields took 3.7 s a
 - **Saving only the checkpoints at folds** would take a quarter to a half off a unit's saves. But after each fault or move, the rest of the reverse pass would recompute half as much again, and most wide jobs move once.
 - **Reverse saves every 10 s on 16 machines,** in place of 4, would gain about 4% by the price above. A kill would then cost 3 s more, where its whole target is 3. The pacer is unchanged.
 - **The planner counts a tape for the whole band,** though only its core is taped. Where the core is much narrower, segments could be longer and units smaller.
+
+## Later questions
+These too need stolen time, tunnels and real disks. The first three take 17 machines of 4 cores and a unit of six. The last takes 32 of one core, which is a thirty-second part of the full run on 1,000.
+
+1. Do all machines wait at once for longer than with 0.5.0 because ghosts are gathered, or because cores stay awake?
+2. Where does a save's processor time go?
+3. Would a job gain by leaving a machine that stays at two thirds of its speed?
+4. Are jobs planned sensibly on machines of one core and 4 GiB, and do several run at once?
