@@ -21,8 +21,6 @@ struct MoveEstimate {
   /// It rests on measured speeds, which drift, and not only on which nodes are free.
   bool speculative = true;
   double loading = 0;  ///< The seconds that a node would take to save its blocks and load others.
-  /// Staying must first lose at least so many seconds, however cheap the move is.
-  double least_loss = 0;
 };
 
 class MovePolicy {

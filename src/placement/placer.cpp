@@ -135,7 +135,7 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
   const control::Demand& demand = live.demand;
   std::optional<Plan> plan =
       plan_around(detector_.cuts(), fit_for(live, std::move(candidates)), [&](const auto& nodes) {
-        return aim == Aim::speed ? plan_teams(live, nodes, live.user.starts_with("trial") ? Spread::all : spread_)
+        return aim == Aim::speed ? plan_teams(live, nodes, spread_)
                                  : mend_plan(as_placed(demand, previous), nodes, previous);
       });
   if (plan && would_waste(*plan, live)) return std::nullopt;
@@ -147,7 +147,6 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
 bool Placer::has_room_to_work(const std::optional<Plan>& plan, const LiveJob& live,
                               const Occupancy& others) const {
   if (!plan) return false;
-  if (live.user.starts_with("trial")) return true;
   const double slowdown = others.slowdown(live, *plan);
   if (slowdown < cost::worth_waiting || slowdown * live.demand.core_seconds < small_core_seconds)
     return true;

@@ -1,6 +1,5 @@
 #include "placement/rebalancer.hpp"
 
-#include <spdlog/spdlog.h>
 #include <algorithm>
 #include <bit>
 #include <utility>
@@ -230,7 +229,6 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double more)
                                                       plan->placement.nodes.size());
   const std::set<std::uint32_t> slow = relieved_by(*plan, live, occupancy);
   bool at_once = false;
-  double least_loss = 0;
   double price = loading_seconds(*plan);
   if (!slow.empty()) {
     // What more memory wins does not depend on who waits for whom.
@@ -243,20 +241,14 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double more)
     const NodeName& slowest = names[std::ranges::min(slow, {}, speed_of)];
     cause = slowest + " " + members_.find(slowest)->health.lag(host_.now());
     if (members_.pace(*members_.find(slowest)) > mild_pace && quicker > roomier)
-    {
-      static const bool cheap = std::getenv("ADHEX_TRIAL_MILD") != nullptr;
-      if (cheap) least_loss = price_of_mild_moves; else price = std::max(price, price_of_mild_moves);
-    }
+      price = std::max(price, price_of_mild_moves);
     // A save would have to cross a slow link. And going back to a recent save may cost less than
     // crawling on to the next. If the node is to keep some blocks, the wait tells how many.
     const bool leaves = std::ranges::count(plan->placement.nodes, slowest) == 0;
     const double redoing = (1 - gain) * seconds(host_.now() - live.saved_at);
     at_once = members_.find(slowest)->slow_link || (leaves && redoing < gain * cost::per_save);
   }
-  if (!slow.empty())
-    spdlog::info("TRIAL {} gain {:.2f} quicker {:.2f} waiting {:.2f} price {:.1f} slow {} done {:.2f}", cause, gain, quicker,
-                 share_spent_waiting(live, slow, occupancy), price, slow.size(), live.standing.fraction_done);
-  if (watch.policy.advises({gain, !slow.empty(), price, least_loss})) {
+  if (watch.policy.advises({gain, !slow.empty(), price})) {
     move(live, cause, settle(live, std::move(*plan), occupancy),
          at_once ? moves_.now : moves_.at_a_save);
   } else if (watch.policy.is_nearly_sure()) {

@@ -67,10 +67,6 @@ Unit& unit_of(const LiveJob& live, const Occupancy& occupancy) {
     return *unit;
   }
   const control::Demand& demand = live.demand;
-  if (live.user.starts_with("trial")) {
-    const double fixed = std::stoi(live.user.substr(5)) * machine.threads;
-    return unit.emplace(Unit{fixed, fixed, machine});
-  }
   const auto blocks = static_cast<double>(demand.blocks.size());
   const auto cluster = static_cast<std::size_t>(occupancy.threads() / machine.threads);
   const double least =
@@ -176,7 +172,6 @@ bool Allotment::can_grow(const LiveJob& live, const Occupancy& occupancy, double
 
 double Allotment::unclaimed(const LiveJob& live, const Occupancy& occupancy) const {
   count_work(dues_.size() * 100ns);
-  if (live.user.starts_with("trial")) return 0;
   double threads = occupancy.free_threads();
   for (const auto& [id, due] : dues_)
     threads -= id == live.id ? 0 : shortfall(*due.live, occupancy);
@@ -185,7 +180,6 @@ double Allotment::unclaimed(const LiveJob& live, const Occupancy& occupancy) con
 
 /// If the free threads don't go round, each job gets the same part of its due.
 double Allotment::size_of(const LiveJob& live, const Occupancy& others) const {
-  if (live.user.starts_with("trial")) return unit_of(live, others).least;
   const double free = others.free_threads();
   const double rest = unclaimed(live, others);
   const double part = rest < due(live) ? due(live) * free / (due(live) + free - rest) : rest;

@@ -18,7 +18,7 @@ constexpr std::uint64_t most_checkpoints = 2048;
 /// that it need not count on sleeping tiles.
 constexpr double price_of_safety = 1.25;
 /// An evaluation's time with a lean kernel, over its time without: see journal/true-plans.md.
-const double price_of_lean = std::getenv("ADHEX_TRIAL_LEAN") ? 1.02 : 1.3;
+constexpr double price_of_lean = 1.3;
 /// Of an awake tile's state: at the most, and on average over a beat.
 constexpr double most_coded_share = 0.45;
 constexpr double coded_share = 0.38;
@@ -373,8 +373,7 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_as_given(
   if (!dense || !has_band() || circumstances_.has_outgrown_band) return dense;
   for (Load& load : loads) load.awake = awake_share(guess_, blocks_, load.places);
   std::optional<Plan> by_mean = plan_with(Reliance::mean, loads, shares);
-  static const bool moments_first = std::getenv("ADHEX_TRIAL_MOMENTS");
-  if (!moments_first && by_mean && by_mean->recomputations <= 1) return by_mean;
+  if (by_mean && by_mean->recomputations <= 1) return by_mean;
   if (!guess_.shares.empty()) {
     if (std::optional<Plan> by_moments = plan_with(Reliance::moments, loads, shares))
       return by_moments;

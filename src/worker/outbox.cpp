@@ -6,8 +6,7 @@
 namespace adhex::worker {
 
 bool Outbox::Peer::may_wait() const {
-  static const bool gathers = std::getenv("ADHEX_TRIAL_ALONE") == nullptr;
-  return gathers && bytes < most_held && std::ranges::all_of(turns, [this](const Turn& turn) {
+  return bytes < most_held && std::ranges::all_of(turns, [this](const Turn& turn) {
            const auto first_in_lane = due.lower_bound({turn.first, 0});
            return first_in_lane != due.end() && *first_in_lane <= turn;
          });

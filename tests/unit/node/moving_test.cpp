@@ -326,22 +326,6 @@ TEST(LargeBlocks, MoveOnlyForALastingStraggler) {
 }
 
 TEST(LargeBlocks, SitOutAMildSpell) { EXPECT_EQ(epochs_of_large_blocks(1.7, 20s), 1U); }
-TEST(Trial, Mild) {
-  for (double length : {47.0, 100.0, 170.0}) for (double slowness : {1.5, 1.7}) for (Duration spell : {20s, 40s, 80s, 400s}) {
-    FakeCluster cluster({.nodes = 9, .threads = 4});
-    cluster.stage.restart_takes = 4s;
-    Job job = job_of({4, 2, 4}, {128, 128, 64});
-    job.problem.steps *= length / estimated_seconds(job, job.problem.blocks.front());
-    const JobId id = cluster.submit(alice, job);
-    sim::SimHost& host = cluster.world.host(cluster.start_of(id).assignment.placement.of(5));
-    const Duration began = cluster.world.now();
-    cluster.world.run_for(5s);
-    host.slowness = slowness;
-    cluster.world.after(spell, [&] { host.slowness = 1; });
-    const auto epochs = cluster.wait(id).epoch;
-    fmt::print("{} {} {}: {:.1f} s, {} epochs\n", length, slowness, seconds(spell), seconds(cluster.world.now() - began), epochs);
-  }
-}
 
 TEST(AKeeper, IsNotCalledSlowForWhatEtcdTakesAndIsTheLastToGetWork) {
   FakeCluster cluster({.nodes = 8});
