@@ -102,7 +102,7 @@ bool MovePolicy::advises(const MoveEstimate& estimate) {
   const double price = cost(rate / (1 - estimate.gain), estimate.loading);
   const int wary = wariness(evidence_->since);
   const double proof = estimate.speculative
-                           ? evidence_->seconds_lost / (wary * std::max(price, estimate.least_loss))
+                           ? evidence_->seconds_lost / (wary * price)
                            : lasted / (wary * std::max(price, seconds_to_stay_free));
   const bool pays = estimate.gain * (1 - furthest_) / rate >= margin * price;
   evidence_->nearly_enough = pays && proof >= 0.5;

@@ -21,7 +21,6 @@ struct MoveEstimate {
   /// It rests on measured speeds, which drift, and not only on which nodes are free.
   bool speculative = true;
   double loading = 0;  ///< The seconds that a node would take to save its blocks and load others.
-  double least_loss = 0;  ///< The seconds that staying must first lose, however cheap the move.
 };
 
 class MovePolicy {

@@ -14,10 +14,10 @@ namespace {
 
 constexpr std::size_t looks_per_tick = 8;
 constexpr Duration least_pause = 500ms;
-/// A node above this pace is mostly in a spell of starvation, which passes. So it must have cost
-/// the job so many seconds before the job leaves it.
+/// A node above this pace is mostly in a spell of starvation, which passes. A move for its sake is
+/// taken to cost at least so many seconds.
 constexpr double mild_pace = 0.55;
-constexpr double loss_in_a_mild_spell = 8;
+constexpr double price_of_mild_moves = 8;
 
 /// The stragglers from which `plan` takes blocks, by their places in the job's placement.
 std::set<std::uint32_t> relieved_by(const Plan& plan, const LiveJob& live,
@@ -229,7 +229,7 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double more)
                                                       plan->placement.nodes.size());
   const std::set<std::uint32_t> slow = relieved_by(*plan, live, occupancy);
   bool at_once = false;
-  double least_loss = 0;
+  double price = loading_seconds(*plan);
   if (!slow.empty()) {
     // What more memory wins does not depend on who waits for whom.
     const double waiting = is_mostly_starved(live) ? 1 : share_spent_waiting(live, slow, occupancy);
@@ -241,14 +241,14 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double more)
     const NodeName& slowest = names[std::ranges::min(slow, {}, speed_of)];
     cause = slowest + " " + members_.find(slowest)->health.lag(host_.now());
     if (members_.pace(*members_.find(slowest)) > mild_pace && quicker > roomier)
-      least_loss = loss_in_a_mild_spell;
+      price = std::max(price, price_of_mild_moves);
     // A save would have to cross a slow link. And going back to a recent save may cost less than
     // crawling on to the next. If the node is to keep some blocks, the wait tells how many.
     const bool leaves = std::ranges::count(plan->placement.nodes, slowest) == 0;
     const double redoing = (1 - gain) * seconds(host_.now() - live.saved_at);
     at_once = members_.find(slowest)->slow_link || (leaves && redoing < gain * cost::per_save);
   }
-  if (watch.policy.advises({gain, !slow.empty(), loading_seconds(*plan), least_loss})) {
+  if (watch.policy.advises({gain, !slow.empty(), price})) {
     move(live, cause, settle(live, std::move(*plan), occupancy),
          at_once ? moves_.now : moves_.at_a_save);
   } else if (watch.policy.is_nearly_sure()) {

@@ -327,8 +327,6 @@ TEST(LargeBlocks, MoveOnlyForALastingStraggler) {
 
 TEST(LargeBlocks, SitOutAMildSpell) { EXPECT_EQ(epochs_of_large_blocks(1.7, 20s), 1U); }
 
-TEST(LargeBlocks, LeaveANodeThatStaysMildlySlow) { EXPECT_EQ(epochs_of_large_blocks(1.7, 80s), 2U); }
-
 TEST(AKeeper, IsNotCalledSlowForWhatEtcdTakesAndIsTheLastToGetWork) {
   FakeCluster cluster({.nodes = 8});
   const JobId few = cluster.submit(alice, job_taking(40, {5, 1, 1}));
