@@ -92,3 +92,10 @@ The leader's part is as simulated. Each of the other stages waits for the slowes
 The first run had no 0.3.0 on the same cluster, and these machines' speed changes from day to day. **How many times as fast is this release there?**
 No smaller cluster answers that, since cold paths and the number of slow machines grow with the size.
 **That run was not made, for want of time, so the question is open.** The figures above are of builds before the release.
+
+## The questions for 0.6.0
+Only 1,000 machines of one core hold several units of the full run, and have their cold paths and their number of slow machines. [76 such machines](between-nodes.md#later-questions) have shown that the jobs are planned sensibly.
+
+1. How many full gradients an hour do two waves of users get, beside one lone run of 0.5.0? The target is 4 times as many.
+2. Where does a lone run's time go?
+3. Is a job back within 5 s of a kill in reverse under that load, and does no other job notice?
