@@ -12,6 +12,7 @@ import adhex
 import numpy as np
 from fit_rivals import FIT, Keys, recorded, sheet, tissue
 from numpy.random import Generator
+from scipy import ndimage
 
 KINDS = {
     "times": "one beat's map, or 30 to 300 points of it",
@@ -20,6 +21,10 @@ KINDS = {
     "cut": "as times, with only 4 iterations",
     "cut-ecg": "as ecg, with only 6 iterations",
     "misled": "as times, with the fibres of even seeds given wrongly",
+    "bent": "as misled, with true fibres that also bend by 15 degrees RMS",
+    "few": "as times, with 1 to 12 points",
+    "scar-few": "as few, always with a scar",
+    "scar-ecg": "as ecg, always with a scar",
     "fibres": "as crossing, with the fibres and both conductivities fitted",
     "lost-ecg": "as ecg, with a site that is pinned 6 mm off",
 }
@@ -31,6 +36,7 @@ class Score:
     held: float  # The share of the cells.
     width: float  # ms
     error: float  # ms
+    work: float  # Million cell-steps of the fit, with its samples.
     about: str
 
 
@@ -42,12 +48,27 @@ def site_in(dice: Generator, side: float) -> np.ndarray:
     )
 
 
+def conduction(angle: np.ndarray | float, root: float, scale: np.ndarray | float) -> Keys:
+    fibres = np.stack([np.cos(angle), np.sin(angle), 0 * angle], axis=-1)
+    return {
+        "sigma_l": 0.45 * root * scale,
+        "sigma_t": 0.45 / root * scale,
+        "fibres": fibres[:, :, None] if fibres.ndim > 1 else fibres.tolist(),
+    }
+
+
+def bending(dice: Generator, cells: int) -> np.ndarray:
+    hills = ndimage.gaussian_filter(dice.normal(size=(cells, cells)), dice.uniform(2, 4) / SPACING)
+    return np.asarray(np.radians(15) * (hills - hills.mean()) / hills.std())
+
+
 def score(kind: str, seed: int, samples: int, cluster: adhex.Cluster) -> Score:
     dice = np.random.default_rng(seed)
     is_unknown, is_ecg = seed % 2 == 0, kind.endswith("ecg")
     cells = int(dice.integers(32, 45))
     side = (cells - 1) * SPACING
     form = str(dice.choice(["flat", "smooth", "smooth", "scar", "graded", "half"]))
+    form = "scar" if kind.startswith("scar") else form
     scale = tissue(dice, cells, SPACING, [form])
     angle, root = dice.uniform(0, np.pi), np.sqrt(dice.uniform(1.5, 3))
     beats = int(dice.integers(2, 4)) if kind in ("crossing", "fibres") else 1
@@ -55,19 +76,18 @@ def score(kind: str, seed: int, samples: int, cluster: adhex.Cluster) -> Score:
     while min(np.linalg.norm(sites[-1] - one) for one in sites[:-1]) < side / 4:
         sites[-1] = site_in(dice, side)
 
-    def conduction(angle: float, root: float, scale: np.ndarray | float) -> Keys:
-        fibres = [np.cos(angle), np.sin(angle), 0]
-        return {"sigma_l": 0.45 * root * scale, "sigma_t": 0.45 / root * scale, "fibres": fibres}
-
-    job = sheet(cells, SPACING, sites, tissue=conduction(angle, root, scale))
+    bends = bending(dice, cells) if kind == "bent" else 0
+    job = sheet(cells, SPACING, sites, tissue=conduction(angle + bends, root, scale))
     job = job.replace(time={"duration": 140, "trace_interval": 1 if is_ecg else None})
     if is_ecg:
         job = job.replace(signals={"positions": dice.uniform([-30, -30, 15], [50, 50, 40], (9, 3))})
     truth = cluster.run(job)
     count, noise = dice.choice([0, 30, 50, 100, 300]), dice.choice([0.2, 0.5, 1])
+    if kind.endswith("few"):
+        count = dice.choice([1, 2, 3, 5, 8, 12])
     level = dice.uniform(0.75, 1.3)
     guess = conduction(angle, root, level)
-    if is_unknown and kind in ("misled", "fibres"):
+    if is_unknown and kind in ("misled", "bent", "fibres"):
         guess = conduction(angle + dice.uniform(-0.8, 0.8), np.sqrt(2), level)
     elif is_unknown:
         guess = conduction(0, 1, level)
@@ -106,6 +126,7 @@ def score(kind: str, seed: int, samples: int, cluster: adhex.Cluster) -> Score:
         float(np.mean((low <= true) & (true <= high))),
         float(np.mean(high - low)),
         float(np.sqrt(np.nanmean((result.activation() - true) ** 2))),
+        fitted.info["effort"]["cell_steps"] / 1e6,
         f"{form}, {told}, {points}: {fitted.info['verdict'].split()[0]}",
     )
 
