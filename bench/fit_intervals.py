@@ -24,6 +24,8 @@ KINDS = {
     "bent": "as misled, with true fibres that also bend by 15 degrees RMS",
     "few": "as times, with 1 to 12 points",
     "scar-few": "as few, always with a scar",
+    "misled-ecg": "as ecg, with the fibres of even seeds given wrongly",
+    "near-ecg": "as ecg, with 16 unipolar electrodes 1 mm above the sheet",
     "scar-ecg": "as ecg, always with a scar",
     "fibres": "as crossing, with the fibres and both conductivities fitted",
     "lost-ecg": "as ecg, with a site that is pinned 6 mm off",
@@ -80,14 +82,15 @@ def score(kind: str, seed: int, samples: int, cluster: adhex.Cluster) -> Score:
     job = sheet(cells, SPACING, sites, tissue=conduction(angle + bends, root, scale))
     job = job.replace(time={"duration": 140, "trace_interval": 1 if is_ecg else None})
     if is_ecg:
-        job = job.replace(signals={"positions": dice.uniform([-30, -30, 15], [50, 50, 40], (9, 3))})
+        far, near = ([-30, -30, 15], [50, 50, 40], (9, 3)), ([0, 0, 1], [side, side, 1], (16, 3))
+        job = job.replace(signals={"positions": dice.uniform(*near if kind == "near-ecg" else far)})
     truth = cluster.run(job)
     count, noise = dice.choice([0, 30, 50, 100, 300]), dice.choice([0.2, 0.5, 1])
     if kind.endswith("few"):
         count = dice.choice([1, 2, 3, 5, 8, 12])
     level = dice.uniform(0.75, 1.3)
     guess = conduction(angle, root, level)
-    if is_unknown and kind in ("misled", "bent", "fibres"):
+    if is_unknown and kind in ("misled", "misled-ecg", "bent", "fibres"):
         guess = conduction(angle + dice.uniform(-0.8, 0.8), np.sqrt(2), level)
     elif is_unknown:
         guess = conduction(0, 1, level)

@@ -18,9 +18,15 @@ namespace {
 /// The detail's Texture::length lies between these shares of the tissue's radius.
 constexpr double shortest_detail = 0.15;
 constexpr double longest_detail = 0.35;
-/// The detail's deviation is this times the fitted field's, plus the next in tissue with no trust.
-constexpr double gain_on_seen = 3.5;
-constexpr double unseen_detail = 0.22;
+/// The broad detail's is this share. It stands for a slow region, or a trend across the tissue.
+constexpr double broad_detail = 0.7;
+/// The deviation of each of the detail, the broad detail and the level, before any recording.
+constexpr double unseen_detail = 0.2;
+/// The detail also has this times the fitted field's.
+constexpr double gain_on_seen = 2;
+/// ms: the noise of times that can't show their own. It counts half with so many free points.
+constexpr double usual_noise = 1;
+constexpr double points_for_noise = 4.5;
 /// The tangent of half the angle by which fitted fibres are turned, as a whole and in each place,
 /// with no trust. It is a third of that with all.
 constexpr double unseen_twist = 0.13;
@@ -30,8 +36,8 @@ constexpr double unexplained_level = 0.3;
 constexpr double telling_in_times = 0.15;
 constexpr double telling_in_waveforms = 0.15;
 constexpr double correlation_of_noise = 1.25;  ///< Over the root of the number of points.
-/// A member has a quarter of the fit's iterations, but this many if the fit has them.
-constexpr int enough_iterations = 40;
+/// A member has a sixth of the fit's iterations, but this many if the fit has them.
+constexpr int enough_iterations = 8;
 /// A site moves by up to this share of its radius along each axis, which keeps it in the tissue.
 constexpr double jitter_of_place = 0.5;
 constexpr double jitter_of_start = 3;  ///< ms
@@ -40,6 +46,16 @@ double in_pattern(double rms, std::optional<double> correlation, double count) {
   const double by_chance = correlation_of_noise / std::sqrt(std::max(count, 1.0));
   return rms * std::sqrt(std::max(correlation.value_or(0) - by_chance, 0.0));
 }
+
+/// Gives a register a mean of 0 and a deviation of 1, from the sums of itself and of its square.
+Combine standardised(const std::string& name, std::span<const double> sums) {
+  const double mean = sums[0] / sums[1];
+  const double drawn = std::sqrt(std::max(sums[2] / sums[1] - mean * mean, 0.0));
+  const double factor = drawn > 0 ? 1 / drawn : 0;
+  return {name, {{factor, name}}, -factor * mean};
+}
+
+const std::string broad_name = "sample.broad";
 
 std::string found_name(const Unknown& unknown) { return "found." + unknown.name; }
 
@@ -62,17 +78,26 @@ double unexplained_share(const BeatOutcome& beat) {
   return std::min(share, 1.0);
 }
 
-// The last iterations of a long search only sharpen the fields, which hardly moves a prediction.
-void settle_member(int member, std::span<const Iteration> of_fit, Settings& settings) {
+// Few points can be fitted exactly, whatever their noise.
+double likely_noise(double rms, const Freedom& freedom) {
+  const double told = std::max(freedom.left(), 0.0) / points_for_noise;
+  return std::sqrt(std::lerp(rms * rms, usual_noise * usual_noise, 1 / (1 + told * told)));
+}
+
+// A search's later iterations only sharpen the fields, which hardly moves a prediction.
+void settle_member(int member, std::span<const Iteration> of_fit, const Freedom& freedom,
+                   Settings& settings) {
   // Its recordings have twice the noise, which must not make it smoother than the fit.
   if (settings.timed_beats > 0 && !settings.noise && !of_fit.empty())
-    settings.noise = std::max(of_fit.back().evaluated.rms, least_noise);
+    settings.noise = std::max(likely_noise(of_fit.back().evaluated.rms, freedom), least_noise);
   settings.iterations =
-      std::clamp(settings.iterations / 4, std::min(settings.iterations, enough_iterations),
+      std::clamp(settings.iterations / 6, std::min(settings.iterations, enough_iterations),
                  settings.iterations);
+  settings.smoothings.clear();  // The fitted tissue's spikes already meet the recorded ones.
   const std::vector<Values>& rivals = settings.rival_sources;
   for (std::size_t i = 0; i < settings.sources.size(); ++i) {
     SourceRange& range = settings.sources[i];
+    if (!of_fit.empty()) range.first = of_fit.back().sources.at(i);
     // Sites that were found in signals may lie far elsewhere. One that never starts is put at
     // the run's end by its bounds.
     if (!rivals.empty()) range.first = rivals[member % rivals.size()][i];
@@ -86,8 +111,21 @@ void settle_member(int member, std::span<const Iteration> of_fit, Settings& sett
   }
 }
 
-void Sampler::lengthen_detail(double radius) {
-  texture_.length = std::clamp(texture_.length, shortest_detail * radius, longest_detail * radius);
+void Sampler::lengthen_detail() {
+  texture_.length =
+      std::clamp(texture_.length, shortest_detail * radius_, longest_detail * radius_);
+}
+
+AnyOps Sampler::draw_detail(int member) const {
+  AnyOps ops{Scatter{solution_name, Digest::key(broad_name + truth_name(unknown_, member))},
+             Blur{broad_detail * radius_},
+             Copy{solution_name, broad_name},
+             SumRegions{broad_name},
+             SumRegions{broad_name, 0, broad_name},
+             drop_smoother()};
+  std::ranges::move(ErrorBar(settings_, unknown_, texture_).draw_detail(member),
+                    std::back_inserter(ops));
+  return ops;
 }
 
 Point Sampler::axis(int member, double length) const {
@@ -103,27 +141,25 @@ Point Sampler::axis(int member, double length) const {
 
 AnyOps Sampler::plant(int member, std::span<const double> sums) const {
   const std::string truth = truth_name(unknown_, member);
-  const std::string trust = trust_name_of(settings_, unknown_);
-  const double mean = sums[0] / sums[1];
-  const double drawn = std::sqrt(std::max(sums[2] / sums[1] - mean * mean, 0.0));
-  const double factor = drawn > 0 ? 1 / drawn : 0;
-  // Several fields may be able to make up for each other as wholes, so each is then also shifted.
-  const bool is_shifted = settings_.unknowns.size() > 1 || unknown_.is_fibre();
-  const double shift = is_shifted ? seeded_normal(Digest::key(unknown_.name), member) : 0;
-  const Combine size =
-      unknown_.is_fibre()
-          ? Combine{truth, {{-unseen_twist * 2 / 3, trust}}, unseen_twist}
-          : Combine{
-                truth, {{-unseen_detail, trust}}, unseen_detail + gain_on_seen * texture_.detail};
-  AnyOps ops{Combine{solution_name, {{factor, solution_name}}, shift - factor * mean}, size,
-             Pair{truth, Pair::product, truth, solution_name}, drop_smoother()};
+  const double shift = seeded_normal(Digest::key(unknown_.name), member);
+  AnyOps ops{standardised(broad_name, sums.first(4)), standardised(solution_name, sums.last(4))};
   if (unknown_.is_fibre()) {
-    ops.emplace_back(Twist{unknown_, truth, axis(member, 1)});
-    return ops;
+    const std::string trust = trust_name_of(settings_, unknown_);
+    ops.insert(ops.end(), {Combine{solution_name, {{1, solution_name}}, shift},
+                           Combine{truth, {{-unseen_twist * 2 / 3, trust}}, unseen_twist},
+                           Pair{truth, Pair::product, truth, solution_name},
+                           Twist{unknown_, truth, axis(member, 1)}});
+  } else {
+    const std::string level = level_name(unknown_.name);
+    const double seen = gain_on_seen * texture_.detail;
+    const double fine = std::sqrt(unseen_detail * unseen_detail + seen * seen);
+    const Combine planted{level,
+                          {{1, level}, {fine, solution_name}, {unseen_detail, broad_name}},
+                          unseen_detail * shift};
+    ops.insert(ops.end(), {TakeLevels{unknown_, level}, planted, Expand{unknown_},
+                           TakeLevels{unknown_, truth}});
   }
-  const std::string level = level_name(unknown_.name);
-  ops.insert(ops.end(), {TakeLevels{unknown_, level}, Combine{level, {{1, level}, {1, truth}}},
-                         Expand{unknown_}, TakeLevels{unknown_, truth}});
+  ops.insert(ops.end(), {drop_smoother(), Drop{{broad_name}}});
   return ops;
 }
 

@@ -11,8 +11,8 @@ namespace {
 // The figures behind these are in journal/intervals.md.
 
 /// The deviation of each part of the tensor's logarithm, in a job that gives an anisotropy and in
-/// one that gives none.
-constexpr double doubt_of_given = 0.07;
+/// one that gives none. The first is that of fibres that are about 20 degrees off.
+constexpr double doubt_of_given = 0.17;
 constexpr double doubt_of_none = 0.35;
 /// Of the doubt's precision. It keeps a step finite where nothing is seen.
 constexpr double least_precision = 0.3;
@@ -24,6 +24,8 @@ constexpr double doubt_by_distance = 2;
 /// Of the likelihood's own deviation. The members' detail and noise give the rest.
 constexpr double share_of_chance = 0.8;
 constexpr double most_doubts = 4;
+/// With so many free points, a search's field and residuals count half.
+constexpr double few_points = 15;
 
 Factors applied(const FactorMatrix& matrix, const Factors& factors) {
   Factors product{};
@@ -73,6 +75,15 @@ Likelihood in_units(Likelihood of, const Factors& units) {
   return of;
 }
 
+/// With few points, any anisotropy leaves a flat field and no residuals.
+FactorMatrix as_told_by(double free_points, FactorMatrix precision) {
+  const double square = free_points > 0 ? free_points * free_points : 0;
+  for (Factors& row : precision) {
+    for (double& part : row) part *= square / (square + few_points * few_points);
+  }
+  return precision;
+}
+
 /// Each factor's deviation before any recording. A job that is far off is doubted by as much.
 Factors doubts_of(const Settings& settings, const Grid& grid, const Factors& last) {
   double square = 0;
@@ -110,7 +121,8 @@ Factors without_mean(Factors skew, const Grid& grid) {
 // A search puts part of a wrong anisotropy into its field, and leaves the rest in its residuals. So
 // the two steps add up, and so do their errors. What beats that cross show is known besides.
 Factors next_skew(const Settings& settings, const Grid& grid, int member, const Factors& last,
-                  const FlatterRivals& by_field, const CloserRivals& by_residuals) {
+                  const FlatterRivals& by_field, const CloserRivals& by_residuals,
+                  double free_points) {
   if (long_axes(grid) < 2) return {};
   const Factors doubts = doubts_of(settings, grid, last);
   const Likelihood field = in_units(by_field.likelihood(), doubts);
@@ -123,7 +135,7 @@ Factors next_skew(const Settings& settings, const Grid& grid, int member, const 
   const Factors in_field =
       solution_of(plus(field.precision, crossing, least_precision), field.pull);
   const Factors in_residuals = applied(of_residuals, residuals.pull);
-  const FactorMatrix of_both = inverse(plus(of_field, of_residuals));
+  const FactorMatrix of_both = as_told_by(free_points, inverse(plus(of_field, of_residuals)));
 
   // The true field may follow the bearings by chance, and does so alike in all members.
   const Factors chance = drawn_with(of_both, member);

@@ -10,8 +10,10 @@
 
 namespace adhex::fit {
 
-/// The Sample::skew of a member. The rivals are those of a search that had the `last` one.
+/// The Sample::skew of a member. The rivals are those of a search that had the `last` one, and
+/// whose Freedom had `free_points` left.
 Factors next_skew(const Settings& settings, const Grid& grid, int member, const Factors& last,
-                  const FlatterRivals& by_field, const CloserRivals& by_residuals);
+                  const FlatterRivals& by_field, const CloserRivals& by_residuals,
+                  double free_points);
 
 }  // namespace adhex::fit

@@ -387,7 +387,8 @@ const model::Parameter* gauged_conductivity(const Job& job) {
 std::size_t fields_for_samples(const Job& job) {
   if (job.fit.sampling) {
     const std::vector<fit::Change> changes = fit::changes_of(job.fit.unknowns);
-    return sample_names(changes, job.fit.members).size() + 2 * varied_parameters(changes).size();
+    const std::size_t stand_ins = varied_parameters(changes).size() + 1;  // With a factor's start.
+    return sample_names(changes, job.fit.members).size() + 2 * stand_ins;
   }
   if (job.samples.list.empty()) return 0;
   return 3 * (job.problem.beats.size() + model::further_fields(job.problem)) +

@@ -71,6 +71,45 @@ def test_an_interval_holds_the_times_that_unknown_fibres_make_a_prediction_miss(
     assert (result.activation() <= high).all()
 
 
+def predicted_from(local, tissue, guess, count):
+    """From so many points of one beat. The true times come second."""
+    times = local.run(sheet(tissue, paced(4, 7))).activation()
+    dice = np.random.default_rng(0)
+    x, y = np.unravel_index(dice.permutation(24 * 24)[:count], (24, 24))
+    points = np.column_stack([x / 2, y / 2, 0 * x, dice.normal(times[x, y, 0], 0.3)])
+    fit = local.run(sheet(guess, paced(4, 7) | {"observed": points}, kind="fit", fit=FIT))
+    return local.run(sheet(guess, fit={"continue_from": fit})), local.run(sheet(tissue))
+
+
+def with_scar(x, y):
+    scale = np.where(np.hypot(*(np.indices((24, 24)).T / 2 - [x, y]).T) < 2.5, 0.35, 1)
+    return FIBROUS | {name: FIBROUS[name] * scale for name in GUESS}
+
+
+def test_one_point_gives_wider_intervals_than_many(local):
+    one, many = (predicted_from(local, with_scar(8, 8), FIBROUS, count)[0] for count in (1, 86))
+    assert np.mean(np.subtract(*ends(one))) < 2.5 * np.mean(np.subtract(*ends(many))) < 0
+
+
+def test_an_interval_holds_the_times_though_the_given_fibres_are_wrong(local):
+    result, truth = predicted_from(local, FIBROUS, FIBROUS | {"fibres": [1, 1.2, 0]}, 12)
+    assert held(result, truth.activation()) > 0.8
+
+
+def test_an_interval_allows_for_a_slow_region_that_no_point_shows(local):
+    result, truth = predicted_from(local, with_scar(8, 4), FIBROUS, 2)
+    assert held(result, truth.activation()) > 0.8
+
+
+def test_a_sample_costs_under_two_thirds_of_the_fit(local):
+    plain, sampled = (
+        local.run(fit_to(local, with_scar(8, 8), FIBROUS, iterations=30, samples=samples))
+        for samples in (False, 8)
+    )
+    work = [fit.info["effort"]["cell_steps"] for fit in (plain, sampled)]
+    assert work[1] < (1 + 8 * 2 / 3) * work[0]
+
+
 def test_the_samples_explain_the_recording_and_leave_the_prediction_itself_alone(local, fit):
     both = sheet(fit={"continue_from": fit}).replace(beat=[paced(4, 7), paced(10, 3)])
     result = local.run(both)

@@ -1,14 +1,13 @@
 // A fit's ensemble. See fit/error_bars.hpp, and for its samples fit/sampler.hpp.
 //
-// The members run one after another, each as the fit itself did. While one searches, its truth's
-// recordings are kept, and stand in for the job's.
+// The members run one after another. While one searches, its truth's recordings are kept, and stand
+// in for the job's.
 #include <algorithm>
 #include <cmath>
 
 #include "driver/phases/checks.hpp"
 #include "driver/phases/search.hpp"
 #include "fit/sampler.hpp"
-#include "model/parameter_names.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -41,7 +40,7 @@ std::vector<fit::Sampler> samplers_of(const Fit& fit, saves::Ensemble& ensemble)
   std::vector<fit::Sampler> samplers;
   for (std::size_t u = 0; settings.sampling && u < settings.unknowns.size(); ++u)
     samplers.emplace_back(settings, settings.unknowns[u], fit.problem.grid,
-                          ensemble.textures.at(u));
+                          fit.saved.ending.value().radius, ensemble.textures.at(u));
   return samplers;
 }
 
@@ -49,31 +48,36 @@ bool is_skewed(const fit::Settings& settings) {
   return settings.sampling && are_skewed(fit::changes_of(settings.unknowns));
 }
 
-/// For each input that a member's anisotropy changes, the parameter that it is of.
-std::map<std::string, std::string> skewed_inputs(const Fit& fit) {
+/// A sample's search starts from the fitted tissue, with an anisotropy of its own. This has each
+/// input that says so, and the name under which a Vary writes what stands in for it.
+std::map<std::string, std::string> varied_inputs(const Fit& fit) {
   std::map<std::string, std::string> inputs;
-  if (!is_skewed(fit.settings)) return inputs;
-  for (const fit::Unknown& unknown : fit.settings.unknowns) {
-    if (!unknown.is_factor()) continue;
-    for (const std::string& target : unknown.targets) inputs[fit::guess_name(target)] = target;
+  if (!fit.settings.sampling) return inputs;
+  for (const std::string& name : varied_parameters(fit::changes_of(fit.settings.unknowns))) {
+    const bool is_fitted = std::ranges::count(differentiated(fit.problem), name) > 0;
+    inputs[is_fitted ? fit::guess_name(name) : name] = fit::varied_name(name);
   }
-  for (const model::Parameter& parameter : fit.problem.parameters) {
-    if (model::is_fibre(parameter.name) && !parameter.differentiate)
-      inputs[parameter.name] = parameter.name;
-  }
+  if (fit.runner.assignment.job.inputs.contains(fit::continued_name))
+    inputs[fit::continued_name] = fit::varied_name(fit::continued_name);
   return inputs;
 }
 
-/// Writes what stands in for those. It needs the fitted targets.
-void add_skewed_inputs(Fit& fit, const fit::Factors& skew) {
-  if (!is_skewed(fit.settings)) return;
+/// Writes those stand-ins. It needs the fitted targets.
+void add_varied_inputs(Fit& fit, const fit::Factors& skew) {
+  if (!fit.settings.sampling) return;
   fit.coarse.drop(fit.ops);  // It was made from the inputs.
   fit.ops.emplace_back(fit::Vary{fit::changes_of(fit.settings.unknowns), skew});
-  for (const auto& [input, parameter] : skewed_inputs(fit)) {
-    if (input == parameter) continue;
-    const std::string varied = fit::varied_name(parameter);
-    fit.ops.insert(fit.ops.end(), {fit::Pair{varied, fit::Pair::quotient, varied, parameter},
-                                   fit::Pair{varied, fit::Pair::product, varied, input}});
+  // A factor's bounds and its regulariser count from the first guess, which takes only the skew.
+  for (const fit::Unknown& unknown : fit.settings.unknowns) {
+    if (!unknown.is_factor()) continue;
+    fit.ops.emplace_back(fit::Copy{fit::varied_name(unknown.targets.front()),
+                                   fit::varied_name(fit::continued_name)});
+    for (const std::string& target : unknown.targets) {
+      const std::string varied = fit::varied_name(target);
+      fit.ops.insert(fit.ops.end(),
+                     {fit::Pair{varied, fit::Pair::quotient, varied, target},
+                      fit::Pair{varied, fit::Pair::product, varied, fit::guess_name(target)}});
+    }
   }
 }
 
@@ -82,6 +86,13 @@ bool is_void(const fit::Verdict::Note& note) {
   return note.fails &&
          (note.concern == Concern::weak_site || note.concern == Concern::moved_site ||
           note.concern == Concern::direction || note.concern == Concern::signal_clock);
+}
+
+double unexplained_in(const saves::Ending& search) {
+  double most = 0;
+  for (const BeatState& beat : search.beats)
+    most = std::max(most, fit::unexplained_share(beat.outcome));
+  return most;
 }
 
 /// Of a time of weight 1. A fit shrinks its residuals, and most of all at the points that count
@@ -96,7 +107,8 @@ double member_noise(const Fitted& fitted, const Recording& of) {
   const auto& found = is_late ? outcome.repolarisation.value().findings : outcome.findings;
   const double rms = is_late ? outcome.repolarisation.value().rms.value_or(0) : outcome.rms;
   const fit::Freedom freedom = fitted.freedom();
-  const double guessed = rms * std::sqrt(freedom.points / std::max(freedom.left(), 1.0));
+  double guessed = rms * std::sqrt(freedom.points / std::max(freedom.left(), 1.0));
+  if (fitted.settings.sampling) guessed = fit::likely_noise(guessed, freedom);
   const double noise = of.is_noise_given ? of.noise : guessed;
   return std::max(noise, rms) * std::sqrt(of.weight / found.value().fitted());
 }
@@ -172,7 +184,7 @@ class PlantingMember : public FitPhase {
   /// Its stages settle no ledger before the evaluation does, since a recovery repeats them.
   Routine run() override {
     fitted_.bring_back();
-    add_skewed_inputs(fit_, ensemble_.skew);
+    add_varied_inputs(fit_, ensemble_.skew);
     if (fit_.settings.sampling) {
       for (const fit::Sampler& sampler : samplers_of(fit_, ensemble_)) co_await plant(sampler);
     } else {
@@ -241,10 +253,9 @@ class FittingMember : public FitPhase {
   }
   const Search* search() const override { return &search_; }
   StandIns stand_ins() const override {
-    StandIns all{fitted_.start().inside, member_recordings(fitted_, ensemble_.members)};
-    for (const auto& [input, parameter] : skewed_inputs(fit_))
-      all.others[input] = fit::varied_name(parameter);
-    return all;
+    return {.inside = fitted_.start().inside,
+            .recordings = member_recordings(fitted_, ensemble_.members),
+            .others = varied_inputs(fit_)};
   }
 
  private:
@@ -256,9 +267,9 @@ class FittingMember : public FitPhase {
 
   /// A search that was stopped gives none.
   Routine add_sample(const saves::Ending& found) {
-    double unexplained = std::ranges::any_of(fitted_.ending.verdict.notes, is_void) ? 1 : 0;
-    for (const BeatState& beat : found.beats)
-      unexplained = std::max(unexplained, fit::unexplained_share(beat.outcome));
+    // A member's search is short, but its anisotropy may explain more than the fit's.
+    double unexplained = std::min(unexplained_in(found), unexplained_in(fitted_.ending));
+    if (std::ranges::any_of(fitted_.ending.verdict.notes, is_void)) unexplained = 1;
     StandIns own{fitted_.start().inside};
     co_await fit_.substitute(std::move(own));
     fitted_.bring_back();
@@ -289,8 +300,7 @@ Routine begin_error_bars(Fit& fit) {
   }
   fit::share_textures(ensemble.textures);
   const Fitted fitted(fit);
-  for (fit::Sampler& sampler : samplers_of(fit, ensemble))
-    sampler.lengthen_detail(fitted.ending.radius);
+  for (fit::Sampler& sampler : samplers_of(fit, ensemble)) sampler.lengthen_detail();
   if (is_skewed(fit.settings)) co_await draw_skew(fitted, 0, ensemble.skew);
   co_await go_on(fit, ensemble);
 }

@@ -66,7 +66,11 @@ Routine Fit::substitute(StandIns stand_ins) {
 fit::Settings Fit::started_settings(const Start& start) const {
   fit::Settings started = fit::started_from(settings, start.inside);
   mirror_sites(problem, start.reading.mirrored, started);
-  if (start.sample) fit::settle_member(*start.sample, saved.ending.value().history, started);
+  if (start.sample) {
+    const saves::Ending& ending = saved.ending.value();
+    fit::settle_member(*start.sample, ending.history, freedom_of(problem, settings, ending.beats),
+                       started);
+  }
   return started;
 }
 

@@ -125,7 +125,8 @@ Routine draw_skew(const Fitted& searched, int member, fit::Factors& skew) {
   const std::string field = "sigma_l";
   co_await try_on_residuals(searched, 1, closer);
   co_await try_on_field(searched, field, flatter);
-  skew = next_skew(searched.settings, searched.problem.grid, member, skew, flatter, closer);
+  skew = next_skew(searched.settings, searched.problem.grid, member, skew, flatter, closer,
+                   searched.freedom().left());
 }
 
 Routine try_rivals(const Fitted& fitted) {

@@ -266,9 +266,9 @@ Fields ParameterCutter::cut(const Block& block) {
     source.clamped.add(clamped);
     block.emit(fit::continued_name, Bytes::adopt(Values(earlier)));
   } else if (const fit::Unknown* mover = mover_of("sigma_l", job_.fit);
-             first_scale_ && mover != nullptr && mover->is_factor()) {
+             (first_scale_ || job_.fit.sampling) && mover != nullptr && mover->is_factor()) {
     Values first = block.cells.unpad(padded.at("sigma_l"));
-    for (double& value : first) value *= *first_scale_;
+    for (double& value : first) value *= first_scale_.value_or(1);
     block.emit(fit::continued_name, Bytes::adopt(std::move(first)));
   }
   return padded;
