@@ -71,6 +71,8 @@ def find_fault(
         joints = spatial.KDTree(grid.positions(active)[is_between])
         distances, nearest = joints.query(bath[:, :3])
         is_near = distances < bath[:, 3] + (thickness or 0) + 3 * grid.spacing
+        if ways.places is not None and is_near.any():
+            is_near[is_near] = _parts_pieces(bath[is_near], pieces, ways.places, 2 * grid.spacing)
         between_pieces[np.flatnonzero(is_between)[nearest[is_near]]] = np.inf
     apart = np.where(is_between, between_pieces, _spread(ways.graph, corners))
     detour = apart - 3 * grid.spacing - _CREASE * (thickness or 0)
@@ -105,6 +107,20 @@ def _touching(pieces: NDArray[Any], places: Array, reach: float) -> NDArray[Any]
     ends = owners[spatial.KDTree(places[:, :3]).query_pairs(reach, output_type="ndarray").T]
     graph = _graph(tuple(ends), np.ones(ends.shape[1]), count)
     return np.asarray(csgraph.connected_components(graph, directed=False)[1][pieces])
+
+
+def _parts_pieces(bath: Array, pieces: NDArray[Any], places: Array, reach: float) -> Mask:
+    """For each ball, whether its stretch of the bath comes within `reach` of several surfaces."""
+    centres, radii = bath[:, :3], bath[:, 3]
+    ends = spatial.KDTree(centres).query_pairs(2 * radii.max() + reach, output_type="ndarray").T
+    graph = _graph(tuple(ends), np.ones(ends.shape[1]), len(bath))
+    stretches = csgraph.connected_components(graph, directed=False)[1]
+    shores = spatial.KDTree(places[:, :3]).query_ball_point(centres, radii + reach)
+    touched: list[set[int]] = [set() for _ in range(stretches.max() + 1)]
+    for stretch, shore in zip(stretches, shores, strict=True):
+        touched[stretch].update(pieces[places[shore, 3].astype(int)])
+    # One that touches none is part of a wider bath, whose shores are not among these balls.
+    return np.asarray(np.array([len(surfaces) != 1 for surfaces in touched])[stretches])
 
 
 def _spread(graph: Any, corners: NDArray[Any]) -> Array:
