@@ -58,7 +58,7 @@ def downloading(client, id, caller):
         return len(os.listdir(f"/proc/{caller.pid}/task"))
 
     s = None
-    while caller.poll() is None and not (s and s["phase"] == "forward"):
+    while caller.poll() is None and not (s and s["phase"] == "forward" and s["nodes"]):
         with contextlib.suppress(adhex.Error):
             s = client.future(id).status()
         time.sleep(0.01)
