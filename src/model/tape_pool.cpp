@@ -86,7 +86,8 @@ std::span<double> TapePool::cut_low(Arena& arena, std::size_t size) {
 }
 
 std::span<double> TapePool::cut_high(Arena& arena, std::size_t size) {
-  const std::size_t top = std::max(arena.used, in_lines(most_expected_ / word));
+  const std::size_t top =
+      std::max(arena.used, in_lines(std::min(most_expected_, room_for_slots()) / word));
   for (auto gap = arena.gaps.rbegin(); gap != arena.gaps.rend(); ++gap) {
     const std::size_t end = std::min(gap->second, top);
     if (gap->first + size <= end) return cut(arena, end - in_lines(size), size);

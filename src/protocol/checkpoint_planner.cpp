@@ -4,7 +4,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
-#include <ranges>
+#include <utility>
 
 #include "protocol/cost_model.hpp"
 #include "protocol/limits.hpp"
@@ -41,8 +41,7 @@ std::uint64_t least_of(const Weight& blocks) {
 struct AwakeShare {
   double peak = 0;
   double mean = 0;
-  /// For each phase: the share then, and the part of the mean that has come by its end.
-  std::vector<std::pair<double, double>> moments;
+  schedule::Course course;  ///< Empty if it is not known, or they are of several teams.
 };
 
 /// Of the blocks at these sorted `places` among all teams'. Teams drift apart, so their peaks may
@@ -61,16 +60,15 @@ AwakeShare awake_share(const Awake& awake, std::span<const Weight> blocks,
       sums[moment] += wider * weight * awake.shares[block * moments + moment] / 255;
     tape += weight;
   }
-  if (moments == 0 || tape == 0) return {1, 1, {{1, 1}}};
-  AwakeShare share{margin, margin, std::vector(awake.phases, std::pair(margin, 0.0))};
+  if (moments == 0 || tape == 0) return {1, 1};
+  AwakeShare share{margin, margin, {std::vector(awake.phases, margin)}};
   for (const auto& [team, sums] : teams) {
     double busiest_beat = 0;
     for (auto beat = sums.begin(); beat != sums.end(); beat += awake.phases) {
       double so_far = 0;
-      for (int phase = 0; auto& [now, before] : share.moments) {
+      for (int phase = 0; double& now : share.course.shares) {
         so_far += beat[phase];
         now = std::max(now, std::min(margin + beat[phase++] / tape, 1.0));
-        before = std::max(before, (margin * phase + so_far / tape) / awake.phases);
       }
       busiest_beat = std::max(busiest_beat, so_far);
     }
@@ -78,19 +76,22 @@ AwakeShare awake_share(const Awake& awake, std::span<const Weight> blocks,
     share.mean += busiest_beat / awake.phases / tape;
   }
   share.peak = std::min(share.peak, 1.0);
-  if (teams.size() > 1) share.moments = {{share.peak, share.mean}};
+  if (teams.size() > 1) share.course = {};
   return share;
 }
 
-/// A budget with its savings, for each moment that no later one outdoes.
-void add_moments(schedule::Budget budget, const AwakeShare& awake, double coded,
-                 std::vector<schedule::Budget>& budgets) {
-  budget.savings.tape = 0;
-  for (const auto& [now, before] : std::views::reverse(awake.moments)) {
-    if (now <= budget.savings.tape) continue;
-    budget.savings = {now, coded * before};
-    budgets.push_back(budget.with_savings());
-  }
+AwakeShare awake_share_of_all(const Awake& awake, std::span<const Weight> blocks) {
+  std::vector<std::size_t> all(blocks.size());
+  std::iota(all.begin(), all.end(), 0);
+  return awake_share(awake, blocks, all);
+}
+
+/// As how many of the mean size these segments' checkpoints count on the disks.
+double mean_checkpoints(const schedule::Segments& segments, const AwakeShare& awake) {
+  double sum = 0;
+  for (const int first : segments.starts)
+    sum += awake.course.at(static_cast<double>(first) / segments.rounds) - margin;
+  return sum / std::max(awake.mean - margin, margin);
 }
 
 /// Dealt in this order, they keep the nodes about equally awake, as the leader's deal does.
@@ -273,9 +274,7 @@ std::pair<double, double> CheckpointPlanner::sizes_on_disks(Reliance reliance) c
   if (!counts_on_band(reliance)) return {1, dense_with_margin};
   const double share = terms_.checkpoint_share;
   if (guess_.shares.empty()) return {share, share < 1 ? 0.6 * share : dense_with_margin};
-  std::vector<std::size_t> all(blocks_.size());
-  std::iota(all.begin(), all.end(), 0);
-  const AwakeShare awake = awake_share(guess_, blocks_, all);
+  const AwakeShare awake = awake_share_of_all(guess_, blocks_);
   const double sampled = reliance == Reliance::peak ? awake.peak : awake.mean - margin;
   return {of_two_steps * awake.peak, coded(coded_share) * std::max(sampled, margin)};
 }
@@ -305,7 +304,6 @@ schedule::Limits CheckpointPlanner::limits_of(std::span<const Load> loads,
 bool CheckpointPlanner::suits(Reliance reliance, const schedule::Shape& shape) {
   constexpr double least_slots_for_a_segment = 0.7;
   const int segments = shape.segments.count(1, shape.segments.rounds);
-  if (reliance == Reliance::moments) return recomputations(shape) <= 1;
   return reliance != Reliance::mean || shape.slots >= least_slots_for_a_segment * segments;
 }
 
@@ -317,14 +315,7 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_with(
   const schedule::Limits limits = limits_of(loads, shares, reliance);
   Plan plan{{limits.preferred}, limits, limits.budgets};
   if (terms_.kind == JobKind::forward) return plan;
-  const auto add = [&](const schedule::Budget& budget, std::size_t node, schedule::Limits& to) {
-    reliance == Reliance::moments
-        ? add_moments(budget, loads[node].awake, coded(coded_share), to.budgets)
-        : to.budgets.push_back(budget.with_savings());
-  };
-  plan.limits.budgets.clear();
-  for (std::size_t node = 0; node < loads.size(); ++node)
-    add(plan.budgets[node], node, plan.limits);
+  for (schedule::Budget& budget : plan.limits.budgets) budget = budget.with_savings();
   const std::optional<schedule::Shape> tight = schedule::choose_shape(plan.limits);
   if (!tight || !suits(reliance, *tight)) return std::nullopt;
 
@@ -341,7 +332,7 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_with(
     schedule::Budget crowded = budget_of(heir, {share.most_memory, share.disk, share.threads},
                                          std::max(reliance, Reliance::none_and_uncoded));
     crowded.savings = plan.budgets[node].savings;
-    add(crowded, node, after_a_loss);
+    after_a_loss.budgets.push_back(crowded.with_savings());
   }
   const std::optional<schedule::Shape> safe = schedule::choose_shape(after_a_loss);
   if (safe && suits(reliance, *safe) &&
@@ -353,6 +344,35 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_with(
   }
   plan.recomputations = recomputations(plan.shape);
   return plan;
+}
+
+/// Such a plan is tight at every moment, so it leaves some memory free if that costs few more
+/// checkpoints. A team's own blocks keep in step, but a node's teams do not.
+std::optional<CheckpointPlanner::Plan> CheckpointPlanner::tapered_plan(
+    std::span<const Load> loads, std::span<const Share> shares) const {
+  struct Try {
+    double fill;
+    int most_shortening;  ///< Of the mean segment, beside the preferred.
+  };
+  const auto is_unknown = [](const Load& load) { return load.awake.course.shares.empty(); };
+  if (std::ranges::any_of(loads, is_unknown)) return std::nullopt;
+  const AwakeShare all = awake_share_of_all(guess_, blocks_);
+  schedule::Limits limits = limits_of(loads, shares, Reliance::mean);
+  const int rounds = limits.preferred.rounds;
+  for (const auto [fill, most_shortening] : {Try{0.8, 2}, Try{0.9, 3}, Try{1, 4}}) {
+    limits.rooms.clear();
+    for (std::size_t node = 0; const schedule::Budget& budget : limits.budgets) {
+      limits.rooms.push_back(
+          {fill * static_cast<double>(budget.bytes), static_cast<double>(budget.per_taped_round),
+           coded(coded_share) * static_cast<double>(budget.per_slot), loads[node++].awake.course});
+    }
+    const std::optional<schedule::Shape> shape = schedule::choose_shape(limits);
+    if (!shape || std::cmp_greater(shape->slots, most_checkpoints)) continue;
+    if (shape->slots < most_shortening * limits.preferred.count(0, rounds) &&
+        mean_checkpoints(shape->segments, all) <= limits.most_checkpoints)
+      return Plan{*shape, limits, limits.budgets, 1};
+  }
+  return std::nullopt;
 }
 
 std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_as_given(
@@ -374,10 +394,7 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_as_given(
   for (Load& load : loads) load.awake = awake_share(guess_, blocks_, load.places);
   std::optional<Plan> by_mean = plan_with(Reliance::mean, loads, shares);
   if (by_mean && by_mean->recomputations <= 1) return by_mean;
-  if (!guess_.shares.empty()) {
-    if (std::optional<Plan> by_moments = plan_with(Reliance::moments, loads, shares))
-      return by_moments;
-  }
+  if (std::optional<Plan> tapered = tapered_plan(loads, shares)) return tapered;
   if (by_mean && by_mean->recomputations < dense->recomputations) return by_mean;
   if (guess_.shares.empty()) return dense;
   std::optional<Plan> by_peak = plan_with(Reliance::peak, loads, shares);

@@ -110,9 +110,6 @@ class CheckpointPlanner {
     peak,
     /// The checkpoints have their mean size, so there must be enough of them to sample the beat.
     mean,
-    /// Each segment has its checkpoint, so the tape of each moment has only the earlier ones beside
-    /// it.
-    moments,
   };
   struct Load;
 
@@ -126,6 +123,9 @@ class CheckpointPlanner {
                              Reliance reliance) const;
   std::optional<Plan> plan_with(Reliance reliance, std::span<const Load> loads,
                                 std::span<const Share> shares) const;
+  /// With a checkpoint for each segment, and as much room as each moment leaves for its tape.
+  std::optional<Plan> tapered_plan(std::span<const Load> loads,
+                                   std::span<const Share> shares) const;
   /// With the kernel as `blocks_` have it.
   std::optional<Plan> plan_as_given(std::span<const std::uint32_t> node_of_block,
                                     std::span<const Share> shares) const;

@@ -103,7 +103,7 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
   whole_ = schedule_of(plan.shape);
   for (auto& [beats, rest] : rests_) {
     schedule::Limits limits = plan.limits;
-    if (beats.segments && suits(*beats.segments, limits.save_every))
+    if (limits.rooms.empty() && beats.segments && suits(*beats.segments, limits.save_every))
       limits.preferred = *beats.segments;
     limits.spread = whole_.shape.spread;
     // The saved checkpoints lie where that depth wanted them. With less they would use it all up,

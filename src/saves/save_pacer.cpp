@@ -67,7 +67,7 @@ int SavePacer::Beat::next_tick(int tick, bool cheap) const {
 }
 
 int SavePacer::Beat::spacing_at(int tick) const {
-  return tick < segments.rounds ? segments.length : schedule::fold_rounds;
+  return tick < segments.rounds ? segments.length_at(tick) : schedule::fold_rounds;
 }
 
 std::optional<int> SavePacer::choose_tick(int fastest, double waited, double interval) const {

@@ -58,6 +58,19 @@ std::optional<Shape> search(const Limits& limits, const Resumption& from) {
   return best;
 }
 
+std::optional<Shape> tapered(const Limits& limits, std::span<const int> saved) {
+  std::optional<Segments> segments =
+      taper(limits.rooms, limits.preferred, limits.save_every, saved);
+  if (!segments) return std::nullopt;
+  const int slots = std::max(segments->count(0, segments->rounds) - 1, 1);
+  return Shape{std::move(*segments), slots, slots};
+}
+
+Shape with_least_work(std::initializer_list<Shape> shapes, const Resumption& from) {
+  return std::ranges::min(shapes, {},
+                          [&](const Shape& shape) { return work_of(shape, from).rounds; });
+}
+
 }  // namespace
 
 Budget Budget::with_savings() const {
@@ -69,12 +82,14 @@ Budget Budget::with_savings() const {
 
 /// A resumed beat never computes more than the rest of a new one's schedule.
 std::optional<Shape> choose_shape(const Limits& limits, const Resumption& from) {
-  std::optional<Shape> fresh = search(limits, {});
+  const bool tapers = !limits.rooms.empty();
+  std::optional<Shape> fresh = tapers ? tapered(limits, {}) : search(limits, {});
   if (fresh) fresh->depth = fresh->slots;
   if (!fresh || from.tick == 0 || !work_of(*fresh, from).advances_again) return fresh;
+  if (tapers)
+    return with_least_work({*fresh, tapered(limits, from.checkpoints).value_or(*fresh)}, from);
   const Shape deeper{fresh->segments, fresh->slots, limits.most_checkpoints, limits.spread};
-  return std::ranges::min({*fresh, search(limits, from).value_or(*fresh), deeper}, {},
-                          [&](const Shape& shape) { return work_of(shape, from).rounds; });
+  return with_least_work({*fresh, search(limits, from).value_or(*fresh), deeper}, from);
 }
 
 double recomputations(const Shape& shape) {

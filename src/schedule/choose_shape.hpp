@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "schedule/cursor.hpp"
+#include "schedule/taper.hpp"
 
 namespace adhex::schedule {
 
@@ -62,6 +63,8 @@ struct Limits {
   int most_checkpoints = 1;
   std::vector<Budget> budgets;
   bool spread = false;  ///< See Shape::spread.
+  /// If there are any, the segments are tapered to fit these in place of the budgets.
+  std::vector<Room> rooms;
 };
 
 /// Of the shapes that cost least from `from` on, in recomputation and in checkpoints beyond those

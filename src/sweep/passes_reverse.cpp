@@ -86,7 +86,7 @@ void Passes::reverse_round(int round) {
 /// What it has done ahead is lost in a fault, so that is never more than one segment's work.
 bool Passes::can_recompute() const {
   return action_ && action_->kind != Kind::reverse &&
-         taped_rounds_ + advanced_rounds_ < op_.shape.segments.length;
+         taped_rounds_ + advanced_rounds_ < op_.shape.segments.length_at(action_->first);
 }
 
 /// Until `round` is on the tape, and then for as long as the neighbours' adjoints have not come.

@@ -6,6 +6,7 @@
 
 #include "base/planted.hpp"
 #include "promises/rig.hpp"
+#include "protocol/checkpoint_planner.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -47,6 +48,35 @@ TEST(BandedPlan, GivesWhatItSparesToTheGhostCache) {
   EXPECT_EQ(tight.digest, ample.digest);
   EXPECT_TRUE(tight.recoveries.empty());
   EXPECT_LT(tight.effort.ghost_bytes, ample.effort.ghost_bytes * 11 / 10);
+}
+
+/// For each of two nodes.
+std::uint64_t least_memory_to_recompute_once(const Job& job) {
+  const PlanTerms terms = plan_terms(job);
+  const std::vector<Weight> blocks = block_weights(job, footprints(job));
+  const Awake guess = guess_awake(job);
+  const std::vector<std::uint32_t> node_of_block{0, 1};
+  for (std::uint64_t memory = blocks[0].least();; memory += memory / 50) {
+    const std::vector<Share> shares(2, {memory, any_disk});
+    const auto plan = CheckpointPlanner(terms, blocks, guess).plan(node_of_block, shares);
+    if (plan && plan->time() == 1) return memory;
+  }
+}
+
+TEST(BandedPlan, TaperedSegmentsGoOnFromASaveInEitherPass) {
+  Rig rig(cut(bar), 2);
+  rig.job.provenance.appraisal.front_speed = {0.4, 0.4, 0.4};
+  rig.job.resources.save_every = 256;
+  rig.memory = least_memory_to_recompute_once(rig.job);
+  for (const Phase phase : {Phase::forward, Phase::reverse}) {
+    rig.run([&] { return rig.progress && rig.progress->position.phase == phase; });
+    ASSERT_FALSE(saves::decode_state(rig.progress.value().state).segments.value().starts.empty());
+    rig.restart(1);
+    rig.assign();
+  }
+  rig.run();
+  EXPECT_TRUE(rig.troubles.empty());
+  EXPECT_EQ(rig.outcome.value().digest, outcome_of(bar, 2).digest);
 }
 
 TEST(BandedPlan, IsGivenUpOnceIfTheCheckpointsAreLarge) {

@@ -308,6 +308,57 @@ TEST(ChooseShape, RecomputesTwiceOnlyIfNothingThatFitsIsMuchQuicker) {
   EXPECT_GT(tight, 50);
 }
 
+TEST(Taper, NeedsAQuarterLessMemoryThanEqualSegments) {
+  Limits limits = limits_of(1000, 1000, {{1999, 10, 100}});
+  EXPECT_GT(recomputations(choose_shape(limits).value()), 1);
+  limits.rooms = {{1500, 100, 10, {{1}}}};
+  EXPECT_EQ(recomputations(choose_shape(limits).value()), 1);
+  limits.rooms[0].bytes = 1400;
+  EXPECT_FALSE(choose_shape(limits));
+}
+
+/// The most that the tape and the checkpoints in memory take at one time.
+double most_bytes(const Shape& shape, const Resumption& from, const Room& node) {
+  const auto awake = [&](int round) { return node.awake.at(1.0 * round / shape.segments.rounds); };
+  std::set<int> stored;
+  double most = 0;
+  for (const Action& action : drain({shape, from})) {
+    if (action.kind == Kind::store) stored.insert(action.first);
+    if (action.kind != Kind::reverse) continue;
+    double bytes = awake(action.first) * (action.end - action.first) * node.per_taped_round;
+    for (const int round : stored) bytes += awake(round) * node.per_slot;
+    most = std::max(most, bytes);
+    stored.erase(action.first);
+  }
+  return most;
+}
+
+TEST(Taper, FitsEachNodeAndRecomputesOnceFromAnySave) {
+  std::mt19937 random(3);
+  const auto up_to = [&](int most) { return 1 + static_cast<int>(random() % most); };
+  int tapered = 0;
+  for (int trial = 0; trial < 100; ++trial) {
+    const int rounds = up_to(80);
+    Limits limits{Segments::cut(rounds, 0, up_to(32)), up_to(2) == 1 ? 0 : up_to(30)};
+    for (int node = 0; node < 2; ++node) {
+      const Course course{{up_to(10) / 10.0, up_to(10) / 10.0, up_to(10) / 10.0}};
+      limits.rooms.push_back({40.0 + up_to(60), 1.0 * up_to(9), 1.0 * up_to(2), course});
+    }
+    const std::optional<Shape> first = choose_shape(limits);
+    if (!first) continue;
+    ++tapered;
+    for (const auto& [from, left] : all_saves(*first)) {
+      const Shape second = choose_shape(limits, from).value();
+      ASSERT_TRUE(is_legal(second, from)) << trial;
+      ASSERT_LE(work_of(second, from).rounds, left) << trial << " at " << from.tick;
+      for (const Room& node : limits.rooms) ASSERT_LE(most_bytes(second, from, node), node.bytes);
+    }
+    for (const Save& save : all_saves(shape_of(rounds, up_to(8), up_to(9))))
+      ASSERT_TRUE(is_legal(choose_shape(limits, save.from).value(), save.from)) << trial;
+  }
+  EXPECT_GT(tapered, 50);
+}
+
 TEST(ChooseShape, ServesAMillionRoundsOnAThousandNodes) {
   const std::vector<Budget> budgets(1000, {1500 * mib, mib, mib});
   const Shape shape = choose_shape(limits_of(1'000'000, 1000, budgets)).value_or(Shape{});
