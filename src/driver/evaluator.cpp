@@ -441,12 +441,13 @@ bool Evaluator::keeps_remainders() const {
          linearised_ == nullptr && equation_of(problem_).info().wide_adjoint;
 }
 
-/// It is 0 unless the beat may lack the dense run's bits, and its gradient is handed out.
-double Evaluator::reach_of_kinks(int beat, const sweep::BandTotals& band) const {
+/// There is none unless the beat may lack the dense run's bits, and its gradient is handed out.
+std::optional<model::Reach> Evaluator::reach_of_kinks(int beat,
+                                                      const sweep::BandTotals& band) const {
   if (!problem_.sleeps || assignment_.job.kind == JobKind::fit ||
       state_.evaluation.dense.contains(beat) || band.risk <= model::bearable_risk)
-    return 0;
-  return model::reach_of_kinks(problem_, band.far_step > 0, band.amplification);
+    return std::nullopt;
+  return model::reach_of_kinks(problem_, problem_.beats[beat], band.far_step, band.amplification);
 }
 
 /// What a team has left to do of its beat, once the forward pass has been `measured`.

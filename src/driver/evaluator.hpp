@@ -91,7 +91,7 @@ class Evaluator {
   bool has_plain_adjoint() const;
   bool keeps_remainders() const;
   Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
-  double reach_of_kinks(int beat, const sweep::BandTotals& band) const;
+  std::optional<model::Reach> reach_of_kinks(int beat, const sweep::BandTotals& band) const;
   Ops hand_in_maps(const Batch& batch, bool reverse, bool is_early) const;
   Ops hand_in_gradients(const Batch& batch) const;
 

@@ -126,10 +126,11 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
     summary.ran_densely = !held;
     if (pass == ReferencePass::gradient) {
       if (held && sleep && !passages[beat].has_dense_bits) {
-        Passage& passage = passages[beat];
-        passage.kinks = find_kinks(run.times(std::numeric_limits<double>::quiet_NaN()), run.rises(),
-                                   found.by_time, problem.dt,
-                                   reach_of_kinks(problem, passage.is_far, passage.amplification));
+        const Reach reach =
+            reach_of_kinks(problem, problem.beats[beat], sleep->rule().width().far_step,
+                           passages[beat].amplification);
+        passages[beat].kinks = find_kinks(run.times(std::numeric_limits<double>::quiet_NaN()),
+                                          run.rises(), found.by_time, problem.dt, reach);
       }
       passages[beat].leak = run.reverse(found);
       std::ranges::copy(simulation.source_gradient(), std::back_inserter(result.source_gradient));

@@ -402,10 +402,10 @@ Routine Block::run(const Reverse& op) {
   const Passes::Seeder seeder = [&](std::span<const model::Sample> samples) {
     return outputs_->seeds(samples, get(op.pull));
   };
-  if (op.reach_of_kinks > 0) {
+  if (op.reach_of_kinks) {
     totals_.bands.resize(context_.team.number + 1);
     totals_.bands.back().kinks = model::find_kinks(get(model::activation_name(passes_->beat())),
-                                                   rises(), pull, problem_->dt, op.reach_of_kinks);
+                                                   rises(), pull, problem_->dt, *op.reach_of_kinks);
   }
   const std::span<const double> final_pull = outputs_->on_final_states(pull);
   stepper_->set_plain_adjoint(op.plain);

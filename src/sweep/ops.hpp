@@ -134,9 +134,9 @@ struct Reverse {
   double scale = 0;
   /// Whether a wide adjoint is to be plain.
   bool plain = false;
-  bool by_halves = false;         ///< Only if no block lacks its midpoints: see midpoints.hpp.
-  double reach_of_kinks = 0;      ///< Unless it is 0, each team's BandTotals get the pull's kinks.
-  bool keeps_remainders = false;  ///< Of the gradients, which only a wide adjoint can.
+  bool by_halves = false;  ///< Only if no block lacks its midpoints: see midpoints.hpp.
+  std::optional<model::Reach> reach_of_kinks;  ///< With one, BandTotals get the pull's kinks.
+  bool keeps_remainders = false;               ///< Of the gradients, which only a wide adjoint can.
   /// A parameter of the tissue that gets a gradient too, though it is not differentiated.
   std::optional<std::string> gauged;
   ADHEX_FIELDS(pull, scale, plain, by_halves, reach_of_kinks, keeps_remainders, gauged)

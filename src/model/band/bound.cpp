@@ -164,6 +164,19 @@ double greatest_drift(const Problem& problem, bool is_far) {
   return margin * (is_far ? 1 : share_of_usual_band) * far_delay * upstroke_of(problem);
 }
 
+/// With the drift of a whole run from its start.
+Reach even_reach(const Problem& problem, bool is_far, double amplification) {
+  constexpr double bits_of_a_time = 4;
+  // A cell that waits for long may be off by more than its front. So the reach is as wide as it can
+  // be while only this share of all jobs has a crossing in it.
+  constexpr double needless_reruns = 0.002;
+  const double duration = problem.steps * problem.dt;
+  return {.least = needless_reruns / 2 * problem.dt / static_cast<double>(tissue_cells(problem)),
+          .most = problem.tolerance * duration,
+          .at_first = amplification * (slack_of(problem) * greatest_drift(problem, is_far) +
+                                       bits_of_a_time * last_bit * duration)};
+}
+
 /// The relative error of an array, if all these crossings lie in another step in the dense run. A
 /// time's slopes then change as the voltage's rise does from one step to the next. They add up to
 /// half that time, and peak in the cells that the front passed last.
@@ -368,17 +381,25 @@ double slack_of(const Problem& problem) {
   return std::min(exp(0.8 * log(problem.tolerance / least_tolerance)), std::max(most, 1.0));
 }
 
-double reach_of_kinks(const Problem& problem, bool is_far, double amplification) {
-  constexpr double bits_of_a_time = 4;
-  // A cell that waits for long may be off by more than its front. So the reach is as wide as it can
-  // be while only this share of all jobs has a crossing in it.
-  constexpr double needless_reruns = 0.002;
-  const double duration = problem.steps * problem.dt;
-  const double of_front = amplification * (slack_of(problem) * greatest_drift(problem, is_far) +
-                                           bits_of_a_time * last_bit * duration);
-  const double cheap =
-      needless_reruns / 2 * problem.dt / static_cast<double>(tissue_cells(problem));
-  return std::min(std::max(of_front, cheap), problem.tolerance * duration);
+double reach_of_kinks(const Problem& problem, bool is_far) {
+  return even_reach(problem, is_far, 1).at(0);
+}
+
+Reach reach_of_kinks(const Problem& problem, const Beat& beat, int far_step, double amplification) {
+  // Cells that amplify so little have fired within half as many upstrokes of their stimulus's end.
+  constexpr double brief_lingering = 4;
+  constexpr double upstrokes_to_settle = 30;
+  Reach reach = even_reach(problem, false, amplification);
+  if (far_step == 0) return reach;
+  reach.grows_from = far_step * problem.dt;
+  const bool have_settled = std::ranges::all_of(beat.stimuli, [&](const Stimulus& stimulus) {
+    return (far_step - stimulus.end_step) * problem.dt >=
+           upstrokes_to_settle * upstroke_of(problem);
+  });
+  const double of_drift = have_settled && amplification <= brief_lingering ? 1 : amplification;
+  reach.growth =
+      of_drift * slack_of(problem) * greatest_drift(problem, true) / (problem.steps * problem.dt);
+  return reach;
 }
 
 bool has_passage(const Beat& beat) {

@@ -38,9 +38,11 @@ double slack_of(const Problem& problem);
 /// The most upstrokes by which a band's far edges delay a front, at the least tolerance.
 inline constexpr double far_delay = 3.5e-13;
 
-/// ms. A crossing this near to a step's end may lie beyond it in the dense run: see kinks.hpp. The
-/// last two are as in a Passage.
-double reach_of_kinks(const Problem& problem, bool is_far, double amplification = 1);
+/// ms. A crossing this near to a step's end may lie beyond it in the dense run: see kinks.hpp. It
+/// holds for any crossing of any beat.
+double reach_of_kinks(const Problem& problem, bool is_far);
+/// The same for each crossing of this beat. The last two are as in its Passage.
+Reach reach_of_kinks(const Problem& problem, const Beat& beat, int far_step, double amplification);
 
 /// Whether the beat has recorded times, and so a Passage.
 bool has_passage(const Beat& beat);
