@@ -347,7 +347,8 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_with(
 }
 
 /// Such a plan is tight at every moment, so it leaves some memory free if that costs few more
-/// checkpoints. A team's own blocks keep in step, but a node's teams do not.
+/// checkpoints. Those count at their largest, since a beat near a fit has a wider band than was
+/// guessed. A team's own blocks keep in step, but a node's teams do not.
 std::optional<CheckpointPlanner::Plan> CheckpointPlanner::tapered_plan(
     std::span<const Load> loads, std::span<const Share> shares) const {
   struct Try {
@@ -362,9 +363,10 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::tapered_plan(
   for (const auto [fill, most_shortening] : {Try{0.8, 2}, Try{0.9, 3}, Try{1, 4}}) {
     limits.rooms.clear();
     for (std::size_t node = 0; const schedule::Budget& budget : limits.budgets) {
-      limits.rooms.push_back(
-          {fill * static_cast<double>(budget.bytes), static_cast<double>(budget.per_taped_round),
-           coded(coded_share) * static_cast<double>(budget.per_slot), loads[node++].awake.course});
+      limits.rooms.push_back({fill * static_cast<double>(budget.bytes),
+                              static_cast<double>(budget.per_taped_round),
+                              coded(most_coded_share) * static_cast<double>(budget.per_slot),
+                              loads[node++].awake.course});
     }
     const std::optional<schedule::Shape> shape = schedule::choose_shape(limits);
     if (!shape || std::cmp_greater(shape->slots, most_checkpoints)) continue;
