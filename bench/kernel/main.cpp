@@ -51,6 +51,7 @@ Problem make_problem(const Settings& settings, const EquationInfo& info) {
                   .round_steps = settings.depth,
                   .dt = 0.02,
                   .steps = settings.steps / settings.depth * settings.depth};
+  problem.dense = !cardiac;  // With no receivers, the cones would leave out every cell.
   for (const ParameterInfo& p : info.parameters) {
     const bool wanted = cardiac ? p.name.starts_with("sigma") : problem.parameters.empty();
     const bool field = wanted || !cardiac || p.name.starts_with("fibre");

@@ -6,6 +6,7 @@
 
 #include "model/kernel/stimuli.hpp"
 #include "model/receivers.hpp"
+#include "model/stencil/patches.hpp"
 #include "model/stencil/probes.hpp"
 #include "model/tissue.hpp"
 
@@ -136,7 +137,9 @@ class Counter {
     for (const Receiver& receiver : beat.receivers) {
       const std::size_t i = index_of_[partition_.block_at(partition_.place_of(receiver.element))];
       if (i == none) continue;
-      of_beat_[i].bytes += Receivers::bytes(receiver, radius_, problem_.round_steps);
+      of_beat_[i].bytes += is_stencil_
+                               ? stencil::Patches::bytes(receiver, radius_, problem_.round_steps)
+                               : Receivers::bytes(problem_.round_steps);
       of_beat_[i].readout += problem_.steps;
     }
     for (std::size_t i = 0; i < of_beat_.size(); ++i) {

@@ -18,15 +18,20 @@ inline double lagrange(int node, double fraction, int radius) {
   return share;
 }
 
+/// A receiver's shares along one axis. On a cell there is only one.
+struct AxisShares {
+  int first;  ///< The first one's cell, unwrapped.
+  Values shares;
+};
+
+AxisShares shares_along(int axis, const Receiver& receiver, int radius);
+
 struct CellShare {
   Index cell;  ///< Unwrapped. It need not be simulated.
   double share;
 };
 
-/// The shares that are not 0, in C order.
+/// The products of the three axes' shares, in C order.
 std::vector<CellShare> shares_of(const Receiver& receiver, int radius);
-
-/// No fewer than their number.
-std::size_t count_shares(const Receiver& receiver, int radius);
 
 }  // namespace adhex::model

@@ -14,7 +14,7 @@ void merge_by_step(Round round, std::size_t sorted, std::vector<Sample>& list) {
 }
 
 void Probes::start(const Beat& beat) {
-  receivers_ = Receivers(beat, rows_.cells(), 1, [&](Index cell) {
+  receivers_ = Receivers(beat, rows_.cells(), [&](Index cell) {
     const Index local = rows_.local(cell);
     const std::size_t offset = rows_.offset(local);
     return Receivers::Place{static_cast<std::ptrdiff_t>(offset),

@@ -9,23 +9,17 @@ Recorder::Recorder(const Problem& problem, const Beat& beat, const Cells& cells,
     : steps_(problem.steps), traces_(beat.receivers.size() * steps_) {
   for (const Receiver& receiver : beat.receivers) {
     Terms& terms = receivers_.emplace_back();
-    double outside = 0;
     for (const auto& [unwrapped, share] : shares_of(receiver, info.radius)) {
       const Index cell = problem.grid.wrap(unwrapped);
-      if (cells.simulated(cell)) {
+      if (cells.simulated(cell))
         terms.emplace_back(cells.owned_index(cell) * info.states.size(), share);
-      } else {
-        outside += share;
-      }
     }
-    at_rest_.push_back(outside * info.states[0].initial);
   }
 }
 
 void Recorder::read(int step, const State& state) {
   for (std::size_t r = 0; r < receivers_.size(); ++r) {
     for (const auto& [at, share] : receivers_[r]) traces_[r * steps_ + step] += share * state[at];
-    traces_[r * steps_ + step] += at_rest_[r];
   }
 }
 

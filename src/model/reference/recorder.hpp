@@ -16,7 +16,7 @@ class Recorder {
   /// `cells` own the whole grid, and each has the states of `info`.
   Recorder(const Problem& problem, const Beat& beat, const Cells& cells, const EquationInfo& info);
 
-  /// Reads the state before `step`.
+  /// Reads the state before `step`, for a model whose receivers read only simulated cells.
   void read(int step, const State& state);
   /// Adds the loss's derivative by that state, from its derivative by the traces.
   template <class Number>
@@ -27,7 +27,6 @@ class Recorder {
  private:
   std::size_t steps_;
   std::vector<Terms> receivers_;
-  Values at_rest_;  ///< What each reads from cells that are not simulated.
   Values traces_;
 };
 

@@ -2,10 +2,12 @@
 
 #include <cmath>
 
+#include "model/interpolation.hpp"
 #include "model/reference/misfit.hpp"
 #include "model/reference/recorder.hpp"
 #include "model/stencil/source_shares.hpp"
 #include "model/stencil_equation.hpp"
+#include "model/tissue.hpp"
 
 namespace adhex::model::reference {
 namespace {
@@ -34,12 +36,14 @@ class StencilRun {
     recorder_.emplace(problem_, beat, cells_, info_);
     checkpoints_.clear();
     State state = initial_state(info_, cells_);
+    Values traces(beat.receivers.size() * problem_.steps);
     for (int step = 0; step < problem_.steps; ++step) {
       if (step % segment_ == 0) checkpoints_.push_back(state);
-      recorder_->read(step, state);
+      for (std::size_t r = 0; r < beat.receivers.size(); ++r)
+        traces[r * problem_.steps + step] = read(beat.receivers[r], state);
       state = advanced(state, step);
     }
-    return recorder_->traces();
+    return traces;
   }
 
   void reverse(const Values& by_trace) {
@@ -63,6 +67,28 @@ class StencilRun {
  private:
   std::size_t first_state(Index cell) const {
     return cells_.owned_index(cell) * info_.states.size();
+  }
+
+  /// Interpolates along one axis after another. Near a fit, the residual magnifies a trace's last
+  /// bit, so the order is the kernel's.
+  double read(const Receiver& receiver, const State& state) const {
+    const Index axes = kernel_axes(problem_.grid);
+    const auto sum_along = [&](int axis, auto term) {
+      return [axis, term, along = shares_along(axis, receiver, info_.radius)](Index cell) {
+        double sum = 0;
+        cell[axis] = along.first;
+        for (const double share : along.shares) {
+          sum += share * term(cell);
+          ++cell[axis];
+        }
+        return sum;
+      };
+    };
+    const auto value = [&](Index unwrapped) {
+      const Index cell = problem_.grid.wrap(unwrapped);
+      return cells_.simulated(cell) ? state[first_state(cell)] : info_.states[0].initial;
+    };
+    return sum_along(axes[0], sum_along(axes[2], sum_along(axes[1], value)))({});
   }
 
   std::vector<Source> place_sources(const Beat& beat) const {

@@ -7,7 +7,7 @@
 #include "base/two_sum.hpp"
 #include "model/kernel/lane_parity.hpp"
 #include "model/kernel/prefetch.hpp"
-#include "model/stencil/stretch.hpp"
+#include "model/stencil/patch_kernels.hpp"
 #include "model/stencil_model.hpp"
 
 namespace adhex::model::stencil {
@@ -425,7 +425,9 @@ struct Compiled {
                                          [](const CellState& s) { return s.initial == 0; })),
                 "a homogeneous model must be linear, and start from 0");
 
-  static constexpr Kernels kernels{advance, advance_tangent, reverse, tape_lines, homogeneous};
+  static constexpr Kernels kernels{
+      advance,      advance_tangent, reverse,    note_patches<Model::summary.radius>,
+      seed_patches, tape_lines,      homogeneous};
 };
 
 // NOLINTEND(*-avoid-c-arrays)

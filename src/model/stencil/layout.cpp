@@ -5,11 +5,6 @@
 #include "model/tissue.hpp"
 
 namespace adhex::model::stencil {
-namespace {
-
-constexpr std::ptrdiff_t cache_line = 8;
-
-}  // namespace
 
 Layout::Layout(const Grid& grid, const Box& owned, int radius, int round_steps)
     : axes_(kernel_axes(grid)) {

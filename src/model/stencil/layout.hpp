@@ -43,6 +43,8 @@ class Layout {
   }
   std::ptrdiff_t plane_of(std::ptrdiff_t offset) const { return offset / plane_; }
 
+  /// From one row to the next: whole cache lines.
+  std::ptrdiff_t row() const { return row_; }
   std::ptrdiff_t planes_apart(Index shift) const { return shift[axes_[0]]; }
   std::ptrdiff_t places_apart(Index shift) const {
     return shift[axes_[1]] * row_ + shift[axes_[2]];

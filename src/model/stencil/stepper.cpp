@@ -150,9 +150,7 @@ void StencilStepper::start(int beat, std::span<const Sample> /*sampled*/) {
   beat_ = beat;
   next_step_ = 0;
   choose_beat(beat);
-  receivers_ = Receivers(problem_.beats[beat], cells_, info_.radius, [&](Index cell) {
-    return Receivers::Place{layout_.offset(cell), layout_.offset(cell)};
-  });
+  patches_ = Patches(problem_.beats[beat], cells_, layout_, info_.radius);
   clear(Vector::state);
   // The first state keeps its initial value wherever it is not simulated.
   if (rest() != 0) fill({of(Vector::state).fields[0], layout_.size()}, rest());
@@ -206,22 +204,25 @@ int StencilStepper::clearing_steps() const {
   return problem_.round_steps % 2 == 0 ? problem_.round_steps + 1 : INT_MAX;
 }
 
-void StencilStepper::take_round(Round round, Taped taped, std::span<const Vector> vectors) {
-  const auto note = [&](int stage, Receivers::Ranks offsets) {
-    for (const Vector v : vectors) {
-      receivers_.note(stage, of(v).before(stage, 0).first, offsets, of(v).noted);
-    }
-  };
+void StencilStepper::note(std::span<const Vector> vectors, int stage, Interval cells) {
+  for (const Vector vector : vectors) {
+    Arrays& arrays = of(vector);
+    kernels_.note(patches_.ending_in(cells), arrays.before(stage, 0).first,
+                  arrays.noted.data() + stage * patches_.size());
+  }
+}
+
+void StencilStepper::take_round(Round round, Taped taped, std::span<const Vector> vectors,
+                                std::span<const Vector> read) {
   const bool with_tangent = vectors.back() == Vector::tangent;
   Tape::Slot* slot = taped == Taped::yes ? &tape_.record(round, tape_starts_.back()) : nullptr;
   clear_after_jump(round);
   sources_.set_round(beat_, round);
-  note(round.steps - 1, {0, 0});  // Makes room for all stages, before threads share it.
-  note(0, {});
+  for (const Vector vector : read) of(vector).noted.resize(round.steps * patches_.size());
+  note(read, 0, {0, layout_.offset(layout_.planes(), 0)});
   const Wavefront wavefront(layout_, round.steps);
   std::vector<Parities> parities(wavefront.tiles());
-  wavefront.sweep([&](const Visit& visit) {
-    const int left = round.steps - 1 - visit.stage;
+  const auto compute = [&](const Visit& visit, int left) {
     const Interval cells = cells_in(left, visit.plane, visit.line);
     if (cells.size() == 0) return;
     const double* sums = sources_.sums(visit.stage, visit.plane);
@@ -240,7 +241,13 @@ void StencilStepper::take_round(Round round, Taped taped, std::span<const Vector
       kernels_.advance_tangent(stretch, of(Vector::tangent).before(visit.stage, visit.plane));
     }
     kernels_.advance(stretch);
-    if (left > 0) note(visit.stage + 1, {cells.begin, cells.end});
+  };
+  wavefront.sweep([&](const Visit& visit) {
+    const int left = round.steps - 1 - visit.stage;
+    compute(visit, left);
+    // A patch may end beyond a wall, where nothing is computed.
+    const Interval line = visit.line.within({0, layout_.offset(1, 0)});
+    if (left > 0) note(read, visit.stage + 1, line.shifted(layout_.offset(visit.plane, 0)));
   });
   state_.parity(Vector::state) ^= total(parities, &Parities::vector);
   if (with_tangent) state_.parity(Vector::tangent) ^= total(parities, &Parities::tangent);
@@ -253,15 +260,17 @@ void StencilStepper::take_round(Round round, Taped taped, std::span<const Vector
 }
 
 void StencilStepper::advance(Round round, Taped taped, std::vector<Sample>* samples) {
-  take_round(round, taped, std::array{Vector::state});
-  if (samples != nullptr) receivers_.read(round, of(Vector::state).noted, *samples, rest());
+  static constexpr std::array state{Vector::state};
+  take_round(round, taped, state, std::span(state).first(samples != nullptr ? 1 : 0));
+  if (samples != nullptr) patches_.read(round, of(Vector::state).noted, *samples);
 }
 
 void StencilStepper::advance_tangent(Round round, std::vector<Sample>& samples,
                                      std::vector<Sample>& tangents) {
-  take_round(round, Taped::no, std::array{Vector::state, Vector::tangent});
-  receivers_.read(round, of(Vector::state).noted, samples, rest());
-  receivers_.read(round, of(Vector::tangent).noted, tangents);
+  static constexpr std::array both{Vector::state, Vector::tangent};
+  take_round(round, Taped::no, both, both);
+  patches_.read(round, of(Vector::state).noted, samples);
+  patches_.read(round, of(Vector::tangent).noted, tangents);
 }
 
 Guarded StencilStepper::guarded_parameters() const {
@@ -282,9 +291,12 @@ std::vector<Guarded> StencilStepper::guarded_in_tangent() const {
 }
 
 std::vector<Guarded> StencilStepper::guarded() const {
-  std::vector<Guarded> all{state_.guarded(Vector::state), tape_.guarded(),
-                           guarded_parameters(),          sources_.guarded(),
-                           receivers_.guarded(),          constants_};
+  std::vector<Guarded> all{state_.guarded(Vector::state),
+                           tape_.guarded(),
+                           guarded_parameters(),
+                           sources_.guarded(),
+                           patches_.guarded(),
+                           constants_};
   if (cones_) all.push_back(cones_->guarded());
   return all;
 }

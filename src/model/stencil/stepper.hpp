@@ -4,8 +4,8 @@
 
 #include <array>
 
-#include "model/receivers.hpp"
 #include "model/stencil/cones.hpp"
+#include "model/stencil/patches.hpp"
 #include "model/stencil/probes.hpp"
 #include "model/stencil/wavefront.hpp"
 #include "model/stencil/windows.hpp"
@@ -51,7 +51,7 @@ class StencilStepper final : public Stepper {
     double* next = nullptr;  ///< It and the first field take turns.
     std::vector<Pages> parameter_pages;
     std::vector<std::vector<Line>> parameters;  ///< For each plane.
-    Values noted;                               ///< By the receivers.
+    Values noted;                               ///< For each stage and patch.
 
     Lines before(int stage, std::ptrdiff_t plane) const;
   };
@@ -77,8 +77,12 @@ class StencilStepper final : public Stepper {
   /// Groups that are left out must find 0 in both arrays of the first state.
   void clear_after_jump(Round round);
   int clearing_steps() const;
-  /// Takes the state, and the tangent if it is among `vectors`, through a round.
-  void take_round(Round round, Taped taped, std::span<const Vector> vectors);
+  /// Notes the patches that end in `cells`, as they are before a stage.
+  void note(std::span<const Vector> vectors, int stage, Interval cells);
+  /// Takes the state, and the tangent if it is among `vectors`, through a round. The receivers note
+  /// those in `read`.
+  void take_round(Round round, Taped taped, std::span<const Vector> vectors,
+                  std::span<const Vector> read);
 
   // In stepper_reverse.cpp.
   Reverse reverse_at(int step, std::span<double> slot, const Windows& windows, const Visit& visit);
@@ -102,7 +106,7 @@ class StencilStepper final : public Stepper {
   std::optional<Cones> cones_;  ///< Without them, all is computed.
   int next_step_ = 0;           ///< Where the last round ended.
   Sources sources_;
-  Receivers receivers_;
+  Patches patches_;
   std::array<Arrays, 3> arrays_;
   BlockState state_;
   Tape tape_;

@@ -56,9 +56,13 @@ void StencilStepper::reverse(Round round, std::span<const Sample> seeds) {
     windows.take_seam(visit);
     kernels_.reverse(reverse, wide ? Arithmetic::wide : Arithmetic::plain);
     windows.leave_seam(visit);
-    const auto [begin, end] = reverse.gather.cells;
-    reverse.parities->vector.lanes[0] ^= receivers_.add(
-        stage, seeds, {begin, end}, reverse.adjoints[0], wide ? reverse.errors[0] : nullptr);
+    kernels_.seed({.list = patches_.touching(reverse.gather.cells),
+                   .seeds = seeds.data() + stage * patches_.receivers(),
+                   .cells = reverse.gather.cells,
+                   .live = reverse.gather.live,
+                   .adjoint = reverse.adjoints[0],
+                   .errors = wide ? reverse.errors[0] : nullptr,
+                   .parities = reverse.parities});
   });
   state_.parity(Vector::adjoint) ^= total(parities, &Parities::vector);
   accumulators_parity_ ^= total(parities, &Parities::accumulators);

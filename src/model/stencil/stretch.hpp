@@ -7,12 +7,14 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "model/equation.hpp"
 #include "model/kernel/parities.hpp"
 
 namespace adhex::model::stencil {
 
 /// Stretches start and end at multiples of this many cells, whatever the width of a vector.
 inline constexpr std::ptrdiff_t group = 32;
+inline constexpr std::ptrdiff_t cache_line = 8;  ///< In doubles.
 
 /// The kernels use only its two ends: their instruction sets must leave no copy of its functions.
 struct Interval {
@@ -110,6 +112,37 @@ struct Reverse {
   Parities* parities;  ///< Its tile's.
 };
 
+/// A receiver's cells in one plane: see patches.hpp.
+struct Patch {
+  std::ptrdiff_t first;
+  std::ptrdiff_t last;
+  double share;  ///< Its plane's.
+  /// Where its rows' shares are. Those of its columns follow, as they lie in a row's cache lines.
+  std::size_t shares;
+  int rows;
+  int columns;  ///< 1, or twice the radius.
+  std::uint32_t receiver;
+  std::uint32_t number;  ///< In the order of the receivers' sums.
+};
+
+struct PatchList {
+  const Patch* begin;
+  const Patch* end;
+  const double* shares;
+  std::ptrdiff_t row;  ///< From one row to the next.
+};
+
+/// What the receivers add to the first state's adjoint in one step.
+struct Seeding {
+  PatchList list;
+  const Sample* seeds;  ///< For each receiver.
+  Interval cells;       ///< No others are added to.
+  const std::uint8_t* live;
+  double* adjoint;
+  double* errors;  ///< Null unless the adjoint is wide.
+  Parities* parities;
+};
+
 enum class Arithmetic : std::uint8_t { wide, plain };
 
 struct Kernels {
@@ -117,6 +150,9 @@ struct Kernels {
   /// Leaves the state as it was, so advance() follows it.
   void (*advance_tangent)(const Stretch& stretch, const Lines& tangent);
   void (*reverse)(const Reverse& reverse, Arithmetic arithmetic);
+  /// Writes each patch's part of its receiver's value.
+  void (*note)(const PatchList& list, const double* field, double* noted);
+  void (*seed)(const Seeding& seeding);
   std::ptrdiff_t (*tape_lines)(std::uint64_t wanted);
   /// Whether the model says that its step is linear with no constant term, and starts from 0.
   bool homogeneous;
