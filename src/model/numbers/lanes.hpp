@@ -141,6 +141,16 @@ ADHEX_INLINE void store_where(LaneMask mask, double* to, Lanes a) {
 
 #endif
 
+/// The larger of `most`, which is not negative, and a's magnitude.
+ADHEX_INLINE Lanes larger_magnitude(Lanes most, Lanes a) {
+#if defined(ADHEX_VECTORS_AVX512)
+  constexpr int larger_without_sign = 0b1011;
+  return _mm512_maskz_range_pd(0xff, most, a, larger_without_sign);
+#else
+  return larger(most, __builtin_bit_cast(Lanes, __builtin_bit_cast(LaneMask, a) & INT64_MAX));
+#endif
+}
+
 /// Addresses are aligned to the vector's size.
 ADHEX_INLINE Lanes load(const double* from) { return *reinterpret_cast<const Lanes*>(from); }
 ADHEX_INLINE void store(double* to, Lanes a) { *reinterpret_cast<Lanes*>(to) = a; }

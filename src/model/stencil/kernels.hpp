@@ -110,10 +110,14 @@ struct Wide {
   Lanes value{};
   Lanes error{};
 
-  ADHEX_INLINE void add_product(Lanes factor, const Wide& other) {
-    const Lanes product = factor * other.value;
-    error += fused(factor, other.error, fused(factor, other.value, -product));
-    add_keeping_error(value, error, product);
+  ADHEX_INLINE Wide times(Lanes factor) const {
+    const Lanes product = factor * value;
+    return {product, fused(factor, error, fused(factor, value, -product))};
+  }
+
+  ADHEX_INLINE void add(const Wide& other) {
+    error += other.error;
+    add_keeping_error(value, error, other.value);
   }
 };
 
@@ -127,27 +131,54 @@ ADHEX_INLINE void gather_plain(const Reverse& reverse, std::ptrdiff_t along, Lan
   });
 }
 
+/// So many vectors are gathered together. Their sums then fit the registers of any instruction set.
+inline constexpr int wide_vectors = 4;
+
+/// The taps' sums for the vectors from `window` on, with their rounding errors.
+///
+/// Each sum starts from an anchor that is three times as large as it can become. The difference of
+/// two partial sums is then exact, so a tap takes five operations where two_sum.hpp's takes eleven.
+ADHEX_INLINE void sum_widely(const Reverse& reverse, const double* window, Wide* sums) {
+  const Taps& taps = reverse.taps;
+  Lanes anchors[wide_vectors]{};
+  for (std::size_t tap = 0; tap < taps.count; ++tap) {
+    const double* values = window + taps.distances[tap];
+    unroll<wide_vectors>([&](auto v) {
+      anchors[v] = larger_magnitude(anchors[v], load_unaligned(values + v * lane_count));
+    });
+  }
+  unroll<wide_vectors>([&](auto v) { sums[v] = {anchors[v] *= 3 * reverse.norm}; });
+  for (std::size_t tap = 0; tap < taps.count; ++tap) {
+    const double* values = window + taps.distances[tap];
+    const Lanes weight = widen<Lanes>(taps.weights[tap]);
+    unroll<wide_vectors>([&](auto v) {
+      const double* at = values + v * lane_count;
+      const Lanes value = held(load_unaligned(at));
+      const Lanes next = fused(weight, value, sums[v].value);
+      const Lanes lost = fused(weight, value, sums[v].value - next);
+      sums[v] = {next, sums[v].error + fused(weight, load_unaligned(at + reverse.to_errors), lost)};
+    });
+  }
+  unroll<wide_vectors>([&](auto v) { sums[v].value -= anchors[v]; });
+}
+
 ADHEX_INLINE void gather_wide(const Reverse& reverse, std::ptrdiff_t along, LaneParity& changes) {
   const std::ptrdiff_t i = reverse.gather.start + along;
   const Live live(reverse.gather.live, i);
   double* adjoint = reverse.adjoints[0] + i;
   double* error = reverse.errors[0] + i;
-  Wide sums[group_vectors];
-  unroll<group_vectors>([&](auto v) {
-    sums[v] = {load(adjoint + v * lane_count), load(error + v * lane_count)};
-  });
-  for (std::size_t tap = 0; tap < reverse.taps.count; ++tap) {
-    const double* values = reverse.window + along + reverse.taps.distances[tap];
-    const Lanes weight = widen<Lanes>(reverse.taps.weights[tap]);
-    unroll<group_vectors>([&](auto v) {
-      const double* at = values + v * lane_count;
-      sums[v].add_product(weight, {load_unaligned(at), load_unaligned(at + reverse.to_errors)});
+  fetch_ahead(adjoint);
+  fetch_ahead(error);
+  unroll<group_vectors / wide_vectors>([&](auto part) {
+    constexpr int first = part * wide_vectors * lane_count;
+    Wide sums[wide_vectors];
+    sum_widely(reverse, reverse.window + along + first, sums);
+    unroll<wide_vectors>([&](auto v) {
+      constexpr int place = first + v * lane_count;
+      sums[v].add({load(adjoint + place), load(error + place)});
+      changes.replace(adjoint + place, live(place, sums[v].value));
+      changes.replace(error + place, live(place, sums[v].error));
     });
-  }
-  unroll<group_vectors>([&](auto v) {
-    constexpr int place = v * lane_count;
-    changes.replace(adjoint + place, live(place, sums[v].value));
-    changes.replace(error + place, live(place, sums[v].error));
   });
 }
 
@@ -155,9 +186,12 @@ ADHEX_INLINE void gather_wide(const Reverse& reverse, std::ptrdiff_t along, Lane
 template <int number, class... Outputs>
 ADHEX_INLINE Wide pull_back_wide(const std::tuple<Outputs...>& outputs, const Wide* adjoints) {
   Wide sum;
+  bool is_first = true;
   unroll<sizeof...(Outputs)>([&](auto i) {
     if constexpr (depends_on<std::tuple_element_t<i, std::tuple<Outputs...>>, number>) {
-      sum.add_product(derivative<number, Lanes>(std::get<i>(outputs)), adjoints[i]);
+      const Wide term = adjoints[i].times(derivative<number, Lanes>(std::get<i>(outputs)));
+      is_first ? void(sum = term) : sum.add(term);
+      is_first = false;
     }
   });
   return sum;
@@ -338,7 +372,7 @@ struct Compiled {
         const Lanes slope = live(place, load(slopes + place));
         Wide sum{load(sums + place), load(sum_errors + place)};
         if constexpr (arithmetic == Arithmetic::wide) {
-          sum.add_product(slope, {load(adjoint + place), load(error + place)});
+          sum.add(Wide{load(adjoint + place), load(error + place)}.times(slope));
         } else {
           sum.value = fused(slope, load(adjoint + place), sum.value);
         }
@@ -360,6 +394,8 @@ struct Compiled {
     const Live live(reverse.pointwise.live, i);
     const double* tape = tape_at(reverse.tape, i - reverse.pointwise.cells.begin);
     places.fetch();
+#pragma GCC unroll 64
+    for (int s = 0; wide && s < states; ++s) fetch_ahead(reverse.errors[s] + i);
     accumulate<arithmetic>(reverse, i, tape + taped_inputs * group, live, parities);
     for_each_vector([&](int place) {
       const auto input_at = [&](int n) {

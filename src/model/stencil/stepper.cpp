@@ -51,10 +51,12 @@ StencilStepper::StencilStepper(const EquationInfo& info, const Kernels& kernels,
       tape_(tape_starts_.back(), Tape::Use::all) {
   for (const Tap& tap : taps_) {
     weights_.push_back(tap.weight);
+    norm_[0] += std::abs(tap.weight);
     distances_.push_back(
         layout_.offset(layout_.planes_apart(tap.offset), layout_.places_apart(tap.offset)));
   }
   constants_.add(weights_);
+  constants_.add(norm_);
   constants_.add(distances_);
   constants_.add(tape_starts_);
   constants_.parity = constants_.actual_parity();

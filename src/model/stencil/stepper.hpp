@@ -94,7 +94,8 @@ class StencilStepper final : public Stepper {
   const Cells& cells_;
   Layout layout_;
   Values weights_;
-  Guarded constants_{"constants"};         ///< Those weights, `distances_` and `tape_starts_`.
+  Values norm_{0};
+  Guarded constants_{"constants"};         ///< Those two, `distances_` and `tape_starts_`.
   std::vector<std::ptrdiff_t> distances_;  ///< Of the taps, in memory.
   std::vector<std::vector<std::uint8_t>> live_;
   std::uint64_t wanted_;

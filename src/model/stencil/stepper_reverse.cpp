@@ -34,6 +34,7 @@ Reverse StencilStepper::reverse_at(int step, std::span<double> slot, const Windo
           .to_errors = windows.to_errors(),
           .count = visit.line.size(),
           .taps = {windows.distances(visit), weights_.data(), weights_.size()},
+          .norm = norm_[0],
           .dt = problem_.dt,
           .parameters = of(Vector::state).parameters[visit.plane].data(),
           .adjoints = of(Vector::adjoint).fields.data(),

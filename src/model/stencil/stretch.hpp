@@ -101,7 +101,8 @@ struct Reverse {
   double* window;            ///< Gets `count` values of the pointwise part, and 0 beyond its cells.
   std::ptrdiff_t to_errors;  ///< From a value in a window to its error.
   std::ptrdiff_t count;
-  Taps taps;  ///< From a place in the window, to values that are there by then.
+  Taps taps;    ///< From a place in the window, to values that are there by then.
+  double norm;  ///< The sum of their weights' magnitudes.
   double dt;
   const Line* parameters;
   double* const* adjoints;   ///< For each state.
