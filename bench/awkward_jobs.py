@@ -1,4 +1,4 @@
-"""Times jobs that should cost the same: a slab along each axis, and receivers on or between cells.
+"""Times variants of an awkward job: a slab's thin axis, receivers' places, or a heart's rounds.
 
     python bench/awkward_jobs.py WORK_FOLDER slab --shape 12 300 260 --adhex OTHER build/bin/adhex
 
@@ -57,6 +57,23 @@ def waves(options: argparse.Namespace, turn: int, *, between: bool = False) -> J
     }
 
 
+def shell(options: argparse.Namespace, round_steps: int) -> Job:
+    """Ten Tusscher's cells in the wall of an ellipsoid that fills the grid."""
+    half = (np.array(options.shape) - 1) / 2
+    places = np.moveaxis(np.indices(options.shape), 0, -1)
+    depth = np.linalg.norm((places - half) / half, axis=-1)
+    center = 0.2 * half * [0.1, 1, 1]
+    site = {"center": center.tolist(), "radius": 1.5, "duration": 2, "amplitude": 50}
+    observed = np.linalg.norm(0.2 * places - center, axis=-1) / 0.4
+    return {
+        "grid": {"spacing": 0.2, "mask": (depth > 0.75) & (depth < 1)},
+        "time": {"dt": 0.02, "steps": options.steps, "round_steps": round_steps},
+        "model": {"name": "ten-tusscher"},
+        "tissue": {"sigma_l": 0.25, "sigma_t": 0.1, "fibres": [0.3, 1, 0.5]},
+        "beat": [{"observed": observed, "stimulus": [site]}],
+    }
+
+
 def turned(array: Any, order: Any) -> Any:
     return np.ascontiguousarray(array.transpose(*order, *range(3, array.ndim)))
 
@@ -64,6 +81,8 @@ def turned(array: Any, order: Any) -> Any:
 def variants(options: argparse.Namespace) -> dict[str, Job]:
     if options.case == "receivers":
         return {"on": waves(options, 0), "between": waves(options, 0, between=True)}
+    if options.case == "shell":
+        return {f"rounds of {steps}": shell(options, steps) for steps in (1, 2, 4)}
     make = slab if options.case == "slab" else waves
     return {f"thin in {axis}": make(options, turn) for turn, axis in enumerate("xyz")}
 
@@ -91,10 +110,10 @@ def seconds(adhex: str, job: Path, threads: int) -> float:
     return float(json.loads((out / "result.json").read_text())["seconds"])
 
 
-def main() -> None:
+def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("work", type=Path)
-    parser.add_argument("case", choices=["slab", "wave-slab", "receivers"])
+    parser.add_argument("case", choices=["slab", "wave-slab", "receivers", "shell"])
     parser.add_argument("--shape", type=int, nargs=3, default=[12, 300, 260], help="thin in x")
     parser.add_argument("--kind", choices=["gradient", "forward"], default="gradient")
     parser.add_argument("--dense", action="store_true")
@@ -102,7 +121,11 @@ def main() -> None:
     for name, default in ("steps", 1000), ("receivers", 64), ("threads", 4), ("runs", 3):
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--seed", type=int, default=0)
-    options = parser.parse_args()
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse()
     common = {"kind": options.kind, "accept": ["all"]}
     jobs = {
         name: write(common | job, options.work / name.replace(" ", "-"))
