@@ -21,7 +21,7 @@ inline double lagrange(int node, double fraction, int radius) {
 /// A receiver's shares along one axis. On a cell there is only one.
 struct AxisShares {
   int first;  ///< The first one's cell, unwrapped.
-  Values shares;
+  std::vector<double> shares;
 };
 
 AxisShares shares_along(int axis, const Receiver& receiver, int radius);

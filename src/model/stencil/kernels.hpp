@@ -134,6 +134,15 @@ ADHEX_INLINE void gather_plain(const Reverse& reverse, std::ptrdiff_t along, Lan
 /// So many vectors are gathered together. Their sums then fit the registers of any instruction set.
 inline constexpr int wide_vectors = 4;
 
+/// A wide adjoint's windows are too many for the processor to follow, and outgrow its second cache.
+ADHEX_INLINE void fetch_window(const double* values, std::ptrdiff_t to_errors) {
+#pragma GCC unroll 4
+  for (int place = group; place < group + wide_vectors * lane_count; place += cache_line) {
+    prefetch(values, place * std::ptrdiff_t{sizeof(double)});
+    prefetch(values + to_errors, place * std::ptrdiff_t{sizeof(double)});
+  }
+}
+
 /// The taps' sums for the vectors from `window` on, with their rounding errors.
 ///
 /// Each sum starts from an anchor that is three times as large as it can become. The difference of
@@ -143,6 +152,7 @@ ADHEX_INLINE void sum_widely(const Reverse& reverse, const double* window, Wide*
   Lanes anchors[wide_vectors]{};
   for (std::size_t tap = 0; tap < taps.count; ++tap) {
     const double* values = window + taps.distances[tap];
+    if (taps.distances[tap] % cache_line == 0) fetch_window(values, reverse.to_errors);
     unroll<wide_vectors>([&](auto v) {
       anchors[v] = larger_magnitude(anchors[v], load_unaligned(values + v * lane_count));
     });
