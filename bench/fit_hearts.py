@@ -92,7 +92,7 @@ def with_patches_held_out(job: Job, rows: Array, width: float, seed: int) -> Tri
 
 
 def atrium(file: Path, seed: int) -> Trial:
-    """A wall of 2 mm round the catheter's points, paced at the earliest. Patches of 10 mm."""
+    """A wall of 2 mm round the map's vertices, paced at the earliest. Patches of 10 mm."""
     table = np.genfromtxt(file, delimiter=",", skip_header=1)
     table[:, :3] -= np.floor(table[:, :3].min(0)) - 4
     shape = np.ceil(table[:, :3].max(0)).astype(int) + 5

@@ -1,6 +1,6 @@
 # The folders of src/, lowest first. A folder includes only those that come before it.
 set(ADHEX_LAYERS
-    base grid band halo model schedule fit sweep protocol timeline store worker saves control
+    base grid band halo model schedule fit kriging sweep protocol timeline store worker saves control
     membership placement queues recovery archive driver leader node formats setup os etcd client app)
 
 # With ADHEX_UNITY, the sources of a folder are compiled as one file, and so share the work on their

@@ -1,4 +1,4 @@
-"""From a catheter map's points to a wall mask to a fit: data set 2 of openep/openep-py."""
+"""From a mapping system's mesh vertices to a wall mask to a fit: data set 2 of openep/openep-py."""
 
 import shutil
 

@@ -14,7 +14,6 @@
 #include "formats/job/accepted.hpp"
 #include "formats/memo.hpp"
 #include "formats/result/filter.hpp"
-#include "formats/result/names.hpp"
 #include "formats/result/sources.hpp"
 #include "formats/timeline_file.hpp"
 #include "os/log.hpp"
@@ -139,18 +138,20 @@ py::tuple fetch(Connection& connection, Ref job, bool preview, bool paused, bool
       .preview = preview, .even_if_doubted = even_if_doubted, .paused = paused};
   py::dict arrays;
   std::string json;
-  std::set<int> unlisted;
+  std::set<std::string> made;
   Bytes timeline;
   connection.call([&](Client& client) {
     client.with_result(job_of(job), download, [&](formats::Result& result) {
       result.wanted = wanted;
       formats::assemble_outputs(result, allocate(result, arrays), client.streams());
       json = formats::result_json(result);
-      unlisted = result.unlisted;
+      for (const formats::ResultArray& array : formats::arrays_of(result)) made.insert(array.name);
       timeline = result.outcome.timeline;
     });
   });
-  for (const int beat : unlisted) arrays.attr("pop")(formats::held_out_name(beat));
+  for (const py::handle name : py::list(arrays)) {
+    if (!made.contains(name.cast<std::string>())) arrays.attr("pop")(name);  // Its input is lost.
+  }
   return py::make_tuple(json, arrays, py::bytes(timeline.view()));
 }
 

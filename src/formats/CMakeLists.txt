@@ -7,7 +7,7 @@ find_path(NIFTI_INCLUDE nifti2_io.h PATH_SUFFIXES nifti REQUIRED)
 find_library(NIFTI_LIBRARY nifti2 REQUIRED)
 find_library(CSV_LIBRARY csv REQUIRED)
 
-adhex_layer(formats adhex_archive adhex_timeline nlohmann_json::nlohmann_json PkgConfig::file_formats ZLIB::ZLIB
+adhex_layer(formats adhex_archive adhex_kriging adhex_timeline nlohmann_json::nlohmann_json PkgConfig::file_formats ZLIB::ZLIB
             PNG::PNG ${NIFTI_LIBRARY} ${CSV_LIBRARY} Threads::Threads)
 target_compile_definitions(adhex_formats PRIVATE ZLIB_CONST)
 target_include_directories(adhex_formats SYSTEM PRIVATE ${NIFTI_INCLUDE})

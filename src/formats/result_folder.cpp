@@ -10,6 +10,7 @@
 #include "formats/result/draft.hpp"
 #include "formats/result/movies.hpp"
 #include "formats/result/names.hpp"
+#include "formats/result/predicted.hpp"
 #include "formats/result/residuals.hpp"
 #include "model/observables/names.hpp"
 
@@ -64,17 +65,20 @@ class Files {
   Draft draft_;
 };
 
-/// A fit's residuals, and what it held out. They are left out if the beat's recording is lost.
-void write_points(const Files& files, Result& result, int beat, const Canvases& canvases,
-                  int threads) {
+/// A fit's residuals, predicted map, and what it held out. They are left out if the beat's
+/// recording is lost.
+void write_points(const Files& files, Result& result, int beat, Canvases& canvases, int threads) {
   const std::string held_out = held_out_name(beat);
+  const auto create = [&](const std::string& name) {
+    return files.create(name, {result.job.problem.grid});
+  };
   try {
     for (const model::Output kind : timed_outputs) {
       if (const auto text = residuals_csv(result, beat, kind, canvases, threads))
         files.write(residuals_name(beat, kind), *text);
     }
-    if (!holds_out_of_map(result, beat)) return;
-    paint_held_out(result, beat, files.create(held_out, {result.job.problem.grid}), threads);
+    if (holds_out_of_map(result, beat)) paint_held_out(result, beat, create(held_out), threads);
+    add_predicted_map(result, beat, create, canvases, threads);
   } catch (const PieceLost& lost) {
     for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(files.path()), {})) {
       if (file.filename().string().starts_with(held_out + '.')) fs::remove(file);
@@ -96,8 +100,8 @@ void write_own_folder(const fs::path& folder, const std::function<void(const fs:
   files.publish();
 }
 
-void write_result_folder(const fs::path& folder, const Result& result, ArrayFormat format,
-                         int threads) {
+MapScores write_result_folder(const fs::path& folder, const Result& result, ArrayFormat format,
+                              int threads) {
   const Files files(folder, format);
   Canvases canvases;
   for (const ResultArray& array : assembled_arrays(result)) {
@@ -105,14 +109,14 @@ void write_result_folder(const fs::path& folder, const Result& result, ArrayForm
                  canvases);
   }
   assemble(result, canvases, threads);
-  if (format == ArrayFormat::nifti) {
-    writing_to(folder, [&] { write_value_masks(files.path(), result, canvases); });
-  }
   Result noted = result;
   for (int beat = 0; beat < std::ssize(result.outcome.beats); ++beat) {
     write_points(files, noted, beat, canvases, threads);
     if (format == ArrayFormat::vti && canvases.contains(model::frame_name(beat, 0)))
       files.write(model::movie_name(beat) + ".pvd", pvd_text(result.job.problem, beat));
+  }
+  if (format == ArrayFormat::nifti) {
+    writing_to(folder, [&] { write_value_masks(files.path(), noted, canvases); });
   }
   files.write("result.json", result_json(noted));
   if (const nlohmann::json keys = recorded_keys(result.job); !keys.is_null()) {
@@ -121,6 +125,7 @@ void write_result_folder(const fs::path& folder, const Result& result, ArrayForm
   files.write("report.html", report_html(noted, canvases, threads));
   canvases.clear();
   files.publish();
+  return noted.predicted;
 }
 
 /// An array's file has the same bytes whenever it is written.

@@ -14,6 +14,7 @@
 
 #include "base/bytes.hpp"
 #include "base/error.hpp"
+#include "kriging/scores.hpp"
 #include "protocol/outcome.hpp"
 
 namespace adhex::formats {
@@ -37,6 +38,9 @@ class Unwritable : public Failure {
 /// several threads at once, and once for each output's piece.
 using FetchPiece = std::function<Bytes(const std::string& name, std::uint32_t block)>;
 
+/// Of each beat's predicted map.
+using MapScores = std::map<int, kriging::Scores>;
+
 struct Result {
   std::string id;  ///< As the user sees it.
   JobId sequence = 0;
@@ -50,10 +54,11 @@ struct Result {
   std::set<int> unlisted;  ///< The beats whose recorded points were found to be lost.
   /// If it is set, other arrays are left out where that can be done.
   std::optional<std::set<std::string>> wanted;
+  MapScores predicted;  ///< Known once the arrays are made.
 };
 
 /// One of a result's files: an output, or the three components of fitted fibres as its last axis.
-/// One that shows which points were held out has no outputs, and no part in the digest.
+/// A predicted map, or which points were held out, has no outputs and no part in the digest.
 struct ResultArray {
   std::string name;
   std::vector<std::string> outputs;
@@ -76,8 +81,8 @@ void write_own_folder(const std::filesystem::path& folder,
 
 /// Never replaces anything. Throws Unwritable, or a refused Failure on a wrong digest. What only
 /// shows an input is left out if that input is lost.
-void write_result_folder(const std::filesystem::path& folder, const Result& result,
-                         ArrayFormat format = ArrayFormat::npy, int threads = 0);
+MapScores write_result_folder(const std::filesystem::path& folder, const Result& result,
+                              ArrayFormat format = ArrayFormat::npy, int threads = 0);
 
 /// For a folder that was written earlier: the first array that it lacks, or that is not the
 /// result's, in words that can follow its name. This needs the arrays' room in the temporary

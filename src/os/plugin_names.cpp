@@ -55,7 +55,9 @@ bool has_a_stem(const std::string& name) {
       stem_of(model::pixels_name(0)),     stem_of(model::centres_name(0)),
       stem_of(model::signals_name(0)),    stem_of(model::lead_field_name(0)),
       stem_of(formats::held_out_name(0)), stem_of(model::repolarisation_name(0))};
-  if (std::regex_match(name, std::regex(R"((initial_\w+|final_\w*|voltage_\d+)_\d+)"))) return true;
+  if (std::regex_match(name,
+                       std::regex(R"((initial_\w+|final_\w*|voltage_\d+)_\d+|predicted_\d+\w*)")))
+    return true;
   return std::ranges::any_of(before_any,
                              [&](const auto& stem) { return name.starts_with(stem); }) ||
          (stem_of(name) != name && before_numbers.contains(stem_of(name)));

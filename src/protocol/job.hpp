@@ -31,6 +31,15 @@ struct Resources {
   ADHEX_FIELDS(memory_per_node, save_every)
 };
 
+/// A recorded time that a fit leaves out, since a stimulus decides the simulated one there.
+struct PacedTime {
+  int beat = 0;
+  Point place{};
+  double time = 0;
+  double weight = 1;
+  ADHEX_FIELDS(beat, place, time, weight)
+};
+
 /// How a job came to be. Its result carries it, and no node reads it.
 struct Provenance {
   std::string release;    ///< Of the client.
@@ -38,9 +47,10 @@ struct Provenance {
   /// JSON: a job file that makes this job again. See formats/job/record.hpp.
   std::string keys;
   Appraisal appraisal;
-  SpeedCurves speed_curves;  ///< What a fit that 0.2.0 stored has in place of tables.
-  SpeedTables speed_tables;  ///< Of a fit, for each velocity that its result gives.
-  ADHEX_FIELDS(release, date, keys, appraisal, speed_curves, speed_tables)
+  SpeedCurves speed_curves;            ///< What a fit that 0.2.0 stored has in place of tables.
+  SpeedTables speed_tables;            ///< Of a fit, for each velocity that its result gives.
+  std::vector<PacedTime> paced_times;  ///< Some that are not held out, for the predicted maps.
+  ADHEX_FIELDS(release, date, keys, appraisal, speed_curves, speed_tables, paced_times)
 };
 
 /// A block's lists, which its cells say nothing of.

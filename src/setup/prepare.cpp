@@ -351,6 +351,10 @@ class Preparation {
     }
     cut_traces(notes);
     for (const BeatCutter& beat : beats_) {
+      for (const auto& [place, time, weight] : beat.some_paced()) {
+        job_.provenance.paced_times.push_back(
+            {static_cast<int>(problem.beats.size()), place, time, weight});
+      }
       problem.beats.push_back(beat.finish(problem, notes));
     }
     std::ranges::copy(file_.fit.notes, std::back_inserter(notes));

@@ -103,7 +103,8 @@ def test_the_next_job_reads_the_fitted_fibres(form: str, tmp_path: Path) -> None
     mask[5, 3] = False
     job["grid"]["mask"] = save(tmp_path, "mask", mask)
     first = run(tmp_path, "first", job, "--format", form)
-    assert first["outputs"][-2:] == ["fibres", "trust"]
+    fitted = [name for name in first["outputs"] if not name.startswith("predicted_")]
+    assert fitted[-2:] == ["fibres", "trust"]
     (file,) = (tmp_path / "first").glob("fibre*")
     tissue = job["tissue"] | {"fibres": f"first/{file.name}"}
     again = run(tmp_path, "again", job | {"kind": "forward", "tissue": tissue})

@@ -9,6 +9,10 @@ from harness import read_result
 
 def assert_same_result(old: Path, new: Path) -> None:
     before, after = read_result(old), read_result(new)
+    if not any("predicted" in beat for beat in before["beats"]):  # Releases before 0.6.0 had none.
+        after["outputs"] = [name for name in after["outputs"] if not name.startswith("predicted_")]
+        for beat in after["beats"]:
+            beat.pop("predicted", None)
     for key in ("id", "sequence", "digest", "loss", "receipt", "beats", "outputs"):
         assert after[key] == before[key]
     for name in before["outputs"]:

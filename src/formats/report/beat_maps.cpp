@@ -5,7 +5,9 @@
 #include <map>
 #include <numeric>
 
+#include "fit/error_bars.hpp"
 #include "formats/parallel.hpp"
+#include "formats/result/names.hpp"
 #include "formats/result/sources.hpp"
 
 namespace adhex::formats {
@@ -247,6 +249,21 @@ Map interval_map(const Samples& samples, const Canvas& low, const Canvas& high) 
           .scale = Scale::spanning(widths),
           .on_surface = true,
           .summarised = true};
+}
+
+Maps predicted_maps(const Samples& samples, int beat, const Canvases& canvases, const Map& like) {
+  const std::string name = predicted_name(beat);
+  if (!canvases.contains(name)) return {};
+  Map map{.title = "Predicted map: the fit and the recording together",
+          .unit = "ms",
+          .values = samples.of_output(canvases.at(name)),
+          .marks = like.marks,
+          .on_surface = true};
+  set_time_scale(map, map.values);
+  Map widths =
+      interval_map(samples, canvases.at(fit::low_name(name)), canvases.at(fit::high_name(name)));
+  widths.title = "Predicted map: the width of its 90% interval";
+  return {map, widths};
 }
 
 Map speed_map(const Samples& samples, const Canvas& activation) {

@@ -21,6 +21,9 @@ Maps time_maps(const Result& result, const Samples& samples, int beat, const Can
 /// The front's own speed, from the slope of the times. It is too high where fronts meet.
 Map speed_map(const Samples& samples, const Canvas& activation);
 
+/// A fit's best guess at the recorded beat, with the marks of `like`, and its intervals' widths.
+Maps predicted_maps(const Samples& samples, int beat, const Canvases& canvases, const Map& like);
+
 /// Of a prediction, from the ends of its times' intervals.
 Map interval_map(const Samples& samples, const Canvas& low, const Canvas& high);
 

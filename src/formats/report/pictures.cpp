@@ -132,6 +132,8 @@ class Painter {
         if (const auto low = canvases_.find(fit::low_name(times->first)); low != canvases_.end())
           maps.push_back(
               interval_map(samples_, low->second, canvases_.at(fit::high_name(times->first))));
+        for (Map& map : predicted_maps(samples_, beat, canvases_, maps.front()))
+          maps.push_back(std::move(map));
         if (!has_velocities(canvases_)) maps.push_back(speed_map(samples_, times->second));
         return draw(std::move(maps), sources_[beat], fmt::format("Beat {}: ", beat));
       });

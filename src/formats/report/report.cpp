@@ -94,6 +94,25 @@ std::string beats_tables(const Result& result) {
   return html + table({"beat", "traces' relative RMS residual", "held out"}, traces);
 }
 
+std::string predicted_table(const Result& result) {
+  TextRows rows;
+  const auto percent = [](double share) { return fmt::format("{:.0f}%", 100 * share); };
+  for (const auto& [beat, scores] : result.predicted) {
+    const auto add = [&, beat = beat, physics = scores.physics](const char* which,
+                                                                const kriging::Errors& errors) {
+      rows.push_back({std::to_string(beat), fmt::format("{} {}", errors.points, which),
+                      fmt::format("{:.3g}", errors.map),
+                      fmt::format("{:.3g}", errors.interpolation), percent(errors.covered),
+                      percent(physics)});
+    };
+    add("left out in turn", scores.cross_validated);
+    if (scores.held_out) add("held out", *scores.held_out);
+  }
+  return table({"beat", "tested at points", "predicted map's RMS error, ms", "interpolation's, ms",
+                "within its 90% intervals", "simulation's share in it"},
+               rows);
+}
+
 /// Leaves out a curve that has no values.
 std::string history_chart(const std::string& title, std::vector<Curve> curves) {
   std::erase_if(curves, [](const Curve& curve) { return curve.values.empty(); });
@@ -179,9 +198,9 @@ std::string report_html(const Result& result, const Canvases& canvases, int thre
   const Outcome& outcome = result.outcome;
   const Pictures pictures = pictures_of(result, canvases, threads);
   std::string html = verdict(result) + pictures.signals + pictures.sources + cautions(result) +
-                     pictures.findings + beats_tables(result) + trust_switch(canvases) +
-                     section("In three dimensions", pictures.view) + pictures.planes +
-                     section("Iterations", history_charts(result)) +
+                     pictures.findings + beats_tables(result) + predicted_table(result) +
+                     trust_switch(canvases) + section("In three dimensions", pictures.view) +
+                     pictures.planes + section("Iterations", history_charts(result)) +
                      section("The job", summary(result));
   if (!result.preview) {
     html += section("Receipt", receipt_table(outcome)) +

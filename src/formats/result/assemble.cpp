@@ -13,6 +13,7 @@
 #include "formats/mapping.hpp"
 #include "formats/parallel.hpp"
 #include "formats/result/names.hpp"
+#include "formats/result/predicted.hpp"
 #include "formats/result/residuals.hpp"
 #include "formats/result/result_velocities.hpp"
 #include "model/readout.hpp"
@@ -198,6 +199,8 @@ std::vector<ResultArray> arrays_of(const Result& result) {
   for (int beat = 0; beat < std::ssize(result.outcome.beats); ++beat) {
     if (holds_out_of_map(result, beat))
       arrays.push_back({held_out_name(beat), {}, {shape.begin(), shape.end()}});
+    for (const std::string& name : predicted_names(result, beat))
+      arrays.push_back({name, {}, {shape.begin(), shape.end()}});
   }
   return arrays;
 }
@@ -256,6 +259,10 @@ void write_value_masks(const std::filesystem::path& folder, const Result& result
     if (!std::isnan(value_outside_tissue(result, output))) continue;
     write_value_mask(folder, array.name, frame_of(result.job.problem, array), canvases.at(output));
   }
+  for (const auto& [beat, scores] : result.predicted) {
+    for (const std::string& name : predicted_names(result, beat))
+      write_value_mask(folder, name, {result.job.problem.grid}, canvases.at(name));
+  }
 }
 
 void assemble_outputs(Result& result, const std::map<std::string, std::span<double>>& arrays,
@@ -268,13 +275,15 @@ void assemble_outputs(Result& result, const std::map<std::string, std::span<doub
     add_canvases(array, Canvas::in_c_order(memory.data(), frame), canvases);
   }
   assemble(result, canvases, threads);
+  const auto zeroed = [&](const std::string& name) {
+    std::ranges::fill(arrays.at(name), 0);
+    return Canvas::in_c_order(arrays.at(name).data(), {result.job.problem.grid});
+  };
   for (int beat = 0; beat < std::ssize(result.outcome.beats); ++beat) {
-    if (!holds_out_of_map(result, beat)) continue;
-    const std::span<double> memory = arrays.at(held_out_name(beat));
-    std::ranges::fill(memory, 0);
     try {
-      paint_held_out(result, beat, Canvas::in_c_order(memory.data(), {result.job.problem.grid}),
-                     threads);
+      if (holds_out_of_map(result, beat))
+        paint_held_out(result, beat, zeroed(held_out_name(beat)), threads);
+      add_predicted_map(result, beat, zeroed, canvases, threads);
     } catch (const PieceLost& lost) {
       note_lost_points(result, beat, lost);
     }

@@ -110,6 +110,21 @@ Json json_of(const fit::Iteration& iteration) {
   return json;
 }
 
+Json json_of(const kriging::Errors& errors) {
+  return {{"points", errors.points},
+          {"map_rms", errors.map},
+          {"interpolation_rms", errors.interpolation},
+          {"covered", errors.covered}};
+}
+
+Json json_of(const kriging::Scores& scores) {
+  return {{"physics", scores.physics},
+          {"points", scores.points},
+          {"taken_back", scores.taken_back},
+          {"cross_validated", json_of(scores.cross_validated)},
+          {"held_out", scores.held_out ? json_of(*scores.held_out) : Json()}};
+}
+
 Json json_of(const Check& check) {
   return {{"name", check.name},   {"left", check.left},           {"right", check.right},
           {"error", check.error}, {"tolerance", check.tolerance}, {"passed", check.passed}};
@@ -193,6 +208,7 @@ Json beats_json(const Result& result) {
   for (std::size_t i = 0; i < std::min(list.size(), sources.size()); ++i) {
     if (!sources[i].empty()) list[i]["sources"] = sources[i];
   }
+  for (const auto& [beat, scores] : result.predicted) list[beat]["predicted"] = json_of(scores);
   for (std::size_t i = 0; i < result.outcome.beats.size(); ++i) {
     const BeatOutcome& beat = result.outcome.beats[i];
     if (i < problem.beats.size() && !problem.beats[i].frames.empty())

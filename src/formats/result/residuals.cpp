@@ -32,19 +32,6 @@ std::string map_name(int beat, model::Output kind) {
                                       : model::observed_repolarisation_name(beat);
 }
 
-const fit::Findings* findings_of(const Result& result, int beat, model::Output kind) {
-  if (beat >= std::ssize(result.outcome.beats) || result.unlisted.contains(beat)) return nullptr;
-  // A benchmark's recording is made on the nodes, and stays there.
-  if (!result.job.inputs.contains(map_name(beat, kind))) return nullptr;
-  const Observation form = observation_of(result, beat, kind);
-  if (form != Observation::map && form != Observation::electrodes) return nullptr;
-  const BeatOutcome& outcome = result.outcome.beats[beat];
-  if (kind != model::Output::times && !outcome.repolarisation) return nullptr;
-  const std::optional<fit::Findings>& found =
-      kind == model::Output::times ? outcome.findings : outcome.repolarisation.value().findings;
-  return found ? &*found : nullptr;
-}
-
 Fields recordings(const Result& result, int beat, model::Output kind, std::uint32_t place,
                   const Cells& cells) {
   const model::Beat& given = result.job.problem.beats[beat];
@@ -107,6 +94,36 @@ std::string name_of(const Residual& point, const model::Problem& problem, bool e
 
 }  // namespace
 
+const fit::Findings* findings_of(const Result& result, int beat, model::Output kind) {
+  if (beat >= std::ssize(result.outcome.beats) || result.unlisted.contains(beat)) return nullptr;
+  // A benchmark's recording is made on the nodes, and stays there.
+  if (!result.job.inputs.contains(map_name(beat, kind))) return nullptr;
+  const Observation form = observation_of(result, beat, kind);
+  if (form != Observation::map && form != Observation::electrodes) return nullptr;
+  const BeatOutcome& outcome = result.outcome.beats[beat];
+  if (kind != model::Output::times && !outcome.repolarisation) return nullptr;
+  const std::optional<fit::Findings>& found =
+      kind == model::Output::times ? outcome.findings : outcome.repolarisation.value().findings;
+  return found ? &*found : nullptr;
+}
+
+std::vector<Residual> residuals_of(const Result& result, int beat, model::Output kind,
+                                   const Canvases& canvases, int threads,
+                                   const std::function<bool(const Residual&)>& wanted) {
+  const model::Beat& given = result.job.problem.beats[beat];
+  const model::Alignment alignment{result.outcome.beats[beat].offset - given.clock};
+  std::mutex mutex;
+  std::vector<Residual> points;
+  for_each_loss(result, beat, kind, canvases, threads, [&](auto& cells, auto& loss, auto& times) {
+    auto own = loss.residuals(times, loss.offset_in(alignment), cells.owned());
+    std::erase_if(own, [&](const Residual& point) { return !wanted(point); });
+    const std::lock_guard lock(mutex);
+    points.insert(points.end(), own.begin(), own.end());
+  });
+  model::join_pixels(points);
+  return points;
+}
+
 std::string residuals_name(int beat, model::Output kind) {
   return fmt::format("residuals_{}{}.csv", kind == model::Output::times ? "" : "repolarisation_",
                      beat);
@@ -130,16 +147,9 @@ std::optional<std::string> residuals_csv(const Result& result, int beat, model::
   };
   const double clock =
       kind == model::Output::times || given.shifts_repolarisation() ? given.clock : 0;
-  const model::Alignment alignment{result.outcome.beats[beat].offset - given.clock};
-  std::mutex mutex;
-  std::vector<Residual> points;
-  for_each_loss(result, beat, kind, canvases, threads, [&](auto& cells, auto& loss, auto& times) {
-    auto own = loss.residuals(times, loss.offset_in(alignment), cells.owned());
-    std::erase_if(own, [&](const Residual& point) { return !all && !aside(point); });
-    const std::lock_guard lock(mutex);
-    points.insert(points.end(), own.begin(), own.end());
-  });
-  model::join_pixels(points);
+  const std::vector<Residual> points =
+      residuals_of(result, beat, kind, canvases, threads,
+                   [&](const Residual& one) { return all || aside(one); });
 
   std::string text = electrodes ? "electrode" : "i,j,k";
   text += ",x,y,z,recorded,simulated,residual,weight,role\n";

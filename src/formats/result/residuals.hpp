@@ -14,6 +14,14 @@ inline constexpr std::array timed_outputs{model::Output::times, model::Output::r
 
 std::string residuals_name(int beat, model::Output kind);
 
+/// Null unless the beat is a fit's, and has such a recording that can be listed.
+const fit::Findings* findings_of(const Result& result, int beat, model::Output kind);
+
+/// Those of that recording that are `wanted`, by their numbers. Times count from Beat::clock.
+std::vector<model::Residual> residuals_of(
+    const Result& result, int beat, model::Output kind, const Canvases& canvases, int threads,
+    const std::function<bool(const model::Residual&)>& wanted);
+
 /// That file's text, if the beat is a fit's and has such a recording. A map with over
 /// most_electrodes pixels lists only those that were set aside.
 std::optional<std::string> residuals_csv(const Result& result, int beat, model::Output kind,

@@ -56,6 +56,8 @@ class BeatCutter {
     return times().count + times_.held_out() + times_.paced();
   }
 
+  std::vector<TimedPoint> some_paced() const { return times_.some_paced(); }
+
   /// The usual distance between a fit's recorded points, in mm.
   double points_apart() const { return times_.apart(); }
 

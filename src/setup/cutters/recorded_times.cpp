@@ -33,6 +33,7 @@ struct RecordedTimes::Part {
   std::vector<Point> places;  ///< Of those that a fit fits.
   Sample some;
   FewTimes few;
+  PacedSample some_paced;
 };
 
 void RecordedTimes::add(Part& part) {
@@ -45,6 +46,7 @@ void RecordedTimes::add(Part& part) {
   const std::lock_guard lock(mutex_);
   some_.add(part.some);
   few_.add(part.few);
+  some_paced_.add(part.some_paced);
 }
 
 void RecordedTimes::require_some(const std::string& name) const {
@@ -63,7 +65,17 @@ void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weight
   Values pixels = pixelated ? pixels_of(*map.resampled(), cells) : Values();
   Part part;
   cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
-    if (!is_missing_time(times[i]) && paced.has(cell)) part.paced.add(std::exchange(times[i], NAN));
+    const auto pixel =
+        pixelated ? static_cast<std::uint64_t>(pixels[i]) : cells.grid().box().index(cell);
+    const auto timed = [&] {
+      return TimedPoint{cells.grid().position(cell), times[i], weights ? weight[i] : 1};
+    };
+    if (!is_missing_time(times[i]) && paced.has(cell)) {
+      const bool counts = !weights || (std::isfinite(weight[i]) && weight[i] > least_weight_);
+      if (counts && !is_held_out(beat_, cells.grid(), pixel))
+        part.some_paced.add(cells.grid().box().index(cell), timed);
+      part.paced.add(std::exchange(times[i], NAN));
+    }
     if (is_missing_time(times[i])) {
       times[i] = NAN;
       if (weights) weight[i] = 0;
@@ -72,18 +84,13 @@ void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weight
     if (weights) check_weight(*weights, cells, weight, i);
     if (weights && weight[i] < least_weight_) weight[i] = 0;
     if (beat_.centred() || (weights && weight[i] == 0)) return;
-    const auto pixel =
-        pixelated ? static_cast<std::uint64_t>(pixels[i]) : cells.grid().box().index(cell);
     const bool held_out = is_held_out(beat_, cells.grid(), pixel);
     (held_out ? part.held_out : part.fitted).add(times[i]);
     if (beat_.recording && !held_out) part.places.push_back(cells.grid().position(cell));
     if (beat_.recording) part.points.push_back(pixel);
     if (held_out) return;
     part.few.add(cells.grid().box().index(cell), [&] { return times[i]; });
-    if (!samples_) return;
-    part.some.add(cells.grid().box().index(cell), [&] {
-      return TimedPoint{cells.grid().position(cell), times[i], weights ? weight[i] : 1};
-    });
+    if (samples_) part.some.add(cells.grid().box().index(cell), timed);
   });
   beat_.centred() ? cut_centres(centres_of(map, weights, mask, cells), paced, block) : add(part);
   block.emit(model::observed_name(number_), Bytes::adopt(std::move(times)));
@@ -94,13 +101,14 @@ void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weight
 bool RecordedTimes::count(const model::Electrode& electrode, std::uint64_t point, bool held_out,
                           const PacedCells& paced, const Grid& grid, Part& part) const {
   part.points.push_back(point);
+  const TimedPoint timed{position_of(grid, electrode), electrode.observed, electrode.weight};
   if (paced.has(electrode)) {
+    if (!held_out) part.some_paced.add(point, [&] { return timed; });
     part.paced.add(electrode.observed);
     return false;
   }
   (held_out ? part.held_out : part.fitted).add(electrode.observed);
   if (held_out) return true;
-  const TimedPoint timed{position_of(grid, electrode), electrode.observed, electrode.weight};
   if (beat_.recording) part.places.push_back(timed.position);
   part.few.add(point, [&] { return electrode.observed; });
   if (samples_) part.some.add(point, [&] { return timed; });

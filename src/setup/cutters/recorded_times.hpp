@@ -44,10 +44,13 @@ class RecordedTimes {
 
   /// A sample of those that count in the loss, or all if they are few.
   std::vector<TimedPoint> some() const { return some_.items(); }
+  /// The same of the paced ones that are not held out.
+  std::vector<TimedPoint> some_paced() const { return some_paced_.items(); }
 
  private:
   using Sample = Sketch<TimedPoint, 16384>;
   using FewTimes = Sketch<double, 255>;
+  using PacedSample = Sketch<TimedPoint, 48>;
   struct Part;
   void add(Part& part);
   /// Returns whether it is kept.
@@ -63,9 +66,10 @@ class RecordedTimes {
   Tally held_out_;
   Tally paced_;
   PointSpacing spacing_;
-  std::mutex mutex_;  ///< Guards the next two.
+  std::mutex mutex_;  ///< Guards the next three.
   Sample some_;
   FewTimes few_;
+  PacedSample some_paced_;
   std::atomic<std::uint64_t> points_ = 0;
 };
 

@@ -1,0 +1,18 @@
+// A fit's predicted maps: see kriging/predicted_map.hpp. They follow from the job and its outputs
+// alone, so whoever fetches the result makes them, and the job has nothing to save.
+#pragma once
+
+#include "formats/result/assemble.hpp"
+
+namespace adhex::formats {
+
+/// The beat's map and its intervals' ends. None unless it is a fit's, with enough recorded times.
+std::vector<std::string> predicted_names(const Result& result, int beat);
+
+/// Adds those arrays to `canvases`, and their scores to `result`. If an input is lost, it throws
+/// before it creates any.
+void add_predicted_map(Result& result, int beat,
+                       const std::function<Canvas(const std::string& name)>& create,
+                       Canvases& canvases, int threads);
+
+}  // namespace adhex::formats

@@ -1,0 +1,82 @@
+// The cells at which a map is kriged: one for each box of the grid that has tissue. Whatever is
+// known at these nodes is interpolated to other places.
+#pragma once
+
+#include <vector>
+
+#include "grid/grid.hpp"
+
+namespace adhex::kriging {
+
+struct Node {
+  Index cell{};
+  double time = 0;  ///< Simulated. NaN if no front came.
+  /// The tissue that the fit found there, and its first guess.
+  struct Tissue {
+    double along = 1;  ///< These two go as the speeds' squares.
+    double across = 1;
+    Point fibre{};
+  } fitted, guess;
+};
+
+class Lattice {
+ public:
+  /// The nodes that a place reads, with weights that add up to 1. It is empty far from the tissue.
+  struct Reading {
+    int count = 0;
+    std::array<int, 8> nodes{};
+    std::array<double, 8> weights{};
+
+    double of(const auto& values) const {
+      double sum = 0;
+      for (int i = 0; i < count; ++i) sum += weights[i] * values[nodes[i]];
+      return sum;
+    }
+  };
+
+  /// The box that has `cell`. The cells whose indices `stride` divides lie in the boxes' middles.
+  static Index box_of(const Index& cell, const Index& stride);
+  /// Whether `cell` is nearer than `other` to the middle of their box. Of equals it is the first.
+  static bool is_better_node(const Index& cell, const Index& other, const Index& stride);
+
+  /// The nodes come in their boxes' C order. Those that no front reached get a time, as if the
+  /// front had gone on at its usual speed.
+  Lattice(const Grid& grid, const Index& stride, std::vector<Node> nodes);
+
+  int size() const { return static_cast<int>(nodes_.size()); }
+  const Node& operator[](int node) const { return nodes_[node]; }
+  Point position(int node) const { return grid_.position(nodes_[node].cell); }
+  /// The least distance between two boxes' middles, in mm.
+  double spacing() const;
+  Reading reading_at(const Point& place) const;
+  double time_at(const Reading& reading) const;
+
+  /// All nodes, in sorted groups of at most `most` that lie close together.
+  std::vector<std::vector<int>> tiles(int most) const;
+
+  /// The unit vector in which the front moves, or zeros.
+  Point normal(int node) const;
+
+  /// Turns relative changes of the slowness into the delays that they cause, in place. A node
+  /// inherits the delay of its earlier neighbours, and adds that of the way from them. This is
+  /// exact to first order. Each node has `count` values in a row.
+  void carry(double* changes, int count) const;
+
+ private:
+  /// -1 if there is none.
+  int node_in(const Index& box) const;
+  int neighbour(int node, int axis, int side) const;
+  /// The neighbour on this axis from which the front comes, or -1.
+  int upwind(int node, int axis) const;
+  double gap(int node, int other) const;
+  void extend_front();
+
+  Grid grid_;
+  Index stride_;
+  Box boxes_;
+  std::vector<Node> nodes_;
+  std::vector<int> numbers_;  ///< For each box.
+  std::vector<int> by_time_;
+};
+
+}  // namespace adhex::kriging
