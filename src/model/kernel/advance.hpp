@@ -56,11 +56,7 @@ class AdvancedCells {
     const Line line = listed;
     if (taped) record_voltage(line);
     const std::uint8_t live = line.cells & slice_.live_lanes[line.z];
-    if (is_small<Model> || live != 0) return advance_line(line, live, inflows);
-    unroll<line_parts>([&](int part) ADHEX_INLINE_LAMBDA {
-      double* const voltage = state_[0] + line.at.here + part * lane_count;
-      store(moved(voltage, to_after_), load(voltage));
-    });
+    advance_line(line, live, inflows);
   }
 
   /// Returns the end of the crossings.
@@ -90,6 +86,10 @@ class AdvancedCells {
       const auto at = [&](int part) {
         return std::ptrdiff_t{line.at.here} + (first + part) * lane_count;
       };
+      if (is_skipped<Model>(live, first)) {
+        store(moved(state_[0] + at(0), to_after_), load(state_[0] + at(0)));
+        continue;
+      }
       LaneMask lanes[parts];
       N before[parts];
       Lanes voltages[parts];

@@ -68,6 +68,12 @@ class States {
 template <class Model>
 inline constexpr int joint_parts = is_small<Model> ? line_parts : 1;
 
+/// Whether a part of a line is passed over: a large model's step is dear, and it has no live lane.
+template <class Model>
+ADHEX_INLINE bool is_skipped(std::uint8_t live, int part) {
+  return !is_small<Model> && (live >> part * lane_count) % (1 << lane_count) == 0;
+}
+
 /// Something of each of them. A std::array would drop a vector's attributes.
 template <class T, std::size_t parts>
 using Parts = T[parts];
