@@ -114,9 +114,13 @@ class Preparation {
   bool is_heart_tissue() const { return equation_of(job_.problem).scalar_cell() != nullptr; }
 
   Index own_blocks() const {
-    const int radius = equation_of(job_.problem).info().radius;
+    if (file_.grid.blocks) return *file_.grid.blocks;
+    const model::EquationInfo& info = equation_of(job_.problem).info();
+    const Index& shape = job_.problem.grid.shape;
     const Filling filling = file_.grid.mask ? Filling::masked : Filling::solid;
-    return file_.grid.blocks.value_or(default_blocks(job_.problem.grid.shape, radius, filling));
+    const bool has_dear_cells = is_heart_tissue() && info.round_steps == 1;
+    return has_dear_cells ? default_blocks(shape, filling, fewest_dear_blocks)
+                          : default_blocks(shape, info.radius, filling);
   }
 
   bool needs_all_cells() const {

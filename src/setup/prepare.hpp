@@ -49,9 +49,13 @@ PreparedWhole prepare_whole(const JobFile& file);
 enum class Filling : std::uint8_t { solid, masked };
 
 /// The partition of a job that names none. It depends on the grid alone, never on the cluster.
-Index default_blocks(const Index& shape, Filling filling = Filling::solid);
+/// It has `fewest` blocks or more, and under a mask twice that, unless they would be very small.
+Index default_blocks(const Index& shape, Filling filling = Filling::solid, std::size_t fewest = 0);
 
-/// The same for an equation whose stencil reaches `radius` cells.
+/// For cells so dear that ghosts cost nothing beside them. See journal/awkward-jobs.md.
+inline constexpr std::size_t fewest_dear_blocks = 16;
+
+/// The partition for an equation whose stencil reaches `radius` cells.
 Index default_blocks(const Index& shape, int radius, Filling filling = Filling::solid);
 
 /// The k of a job that names none: the equation's own, lowered for very small blocks.

@@ -122,7 +122,7 @@ std::vector<model::BlockInfo> solid_blocks(const model::Problem& problem) {
   return blocks;
 }
 
-Index default_blocks(const Index& shape, Filling filling) {
+Index default_blocks(const Index& shape, Filling filling, std::size_t fewest) {
   // Large blocks spend less on ghosts, and many blocks spread over more cores. So the sides are
   // the largest that still leave enough blocks, and larger grids ask for more of those. Under a
   // mask, few of them have most of the tissue, so it asks for twice as many.
@@ -143,12 +143,22 @@ Index default_blocks(const Index& shape, Filling filling) {
                                            {{32, 32, 32}, 0}}};
   constexpr std::array<Choice, 3> sheets{
       {{{1024, 1024, 1024}, 512}, {{256, 256, 256}, 128}, {{128, 128, 128}, 0}}};
+  // The solids' blocks are long only along z, so a slab that is thin there would get tiny ones.
+  constexpr int thickest_slab = 24;
+  constexpr std::array<Choice, 6> slabs{{{{512, 512, 32}, 8192},
+                                         {{256, 256, 32}, 2048},
+                                         {{128, 128, 32}, 6},
+                                         {{64, 64, 32}, 4},
+                                         {{64, 32, 32}, 4},
+                                         {{32, 32, 32}, 0}}};
+  std::span<const Choice> choices = solids;
+  if (shape[2] <= thickest_slab) choices = slabs;
+  if (std::ranges::min(shape) == 1) choices = sheets;
   Index counts{};
-  const bool sheet = std::ranges::min(shape) == 1;
-  for (const Choice& choice : sheet ? std::span<const Choice>(sheets) : solids) {
+  for (const Choice& choice : choices) {
     for (int axis = 0; axis < 3; ++axis) counts[axis] = parts(shape[axis], choice.sides[axis]);
-    if (Box{{}, counts}.size() >= (filling == Filling::masked ? 2 : 1) * choice.fewest_blocks)
-      break;
+    const std::size_t wanted = std::max(choice.fewest_blocks, fewest);
+    if (Box{{}, counts}.size() >= (filling == Filling::masked ? 2 : 1) * wanted) break;
   }
   return counts;
 }

@@ -381,6 +381,16 @@ TEST(Prepare, RoundsAreLongWhereGhostsAreFew) {
   EXPECT_EQ(default_round_steps(problem), 1);
 }
 
+TEST(Prepare, ASlabThatIsThinInZHasAboutAsFewBlocksAsOneThatIsThinInX) {
+  EXPECT_EQ(default_blocks({10, 350, 310}), (Index{1, 5, 2}));
+  EXPECT_EQ(default_blocks({350, 310, 10}), (Index{3, 2, 1}));
+}
+
+TEST(Prepare, DearCellsGetMoreBlocks) {
+  EXPECT_EQ(default_blocks({110, 96, 90}, Filling::masked), (Index{3, 3, 1}));
+  EXPECT_EQ(default_blocks({110, 96, 90}, Filling::masked, fewest_dear_blocks), (Index{3, 3, 3}));
+}
+
 TEST(Prepare, DefaultBlocksGrowWithTheGrid) {
   EXPECT_EQ(default_blocks({20, 20, 20}), (Index{1, 1, 1}));
   EXPECT_EQ(default_blocks({128, 128, 64}), (Index{2, 2, 1}));
