@@ -116,6 +116,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("case", choices=["slab", "wave-slab", "receivers", "shell"])
     parser.add_argument("--shape", type=int, nargs=3, default=[12, 300, 260], help="thin in x")
     parser.add_argument("--kind", choices=["gradient", "forward"], default="gradient")
+    parser.add_argument("--only", default="", help="the end of the variants' names, such as z")
     parser.add_argument("--dense", action="store_true")
     parser.add_argument("--adhex", nargs="+", default=["build/bin/adhex"])
     for name, default in ("steps", 1000), ("receivers", 64), ("threads", 4), ("runs", 3):
@@ -130,6 +131,7 @@ def main() -> None:
     jobs = {
         name: write(common | job, options.work / name.replace(" ", "-"))
         for name, job in variants(options).items()
+        if name.endswith(options.only)
     }
     times: dict[tuple[str, str], list[float]] = {(a, n): [] for a in options.adhex for n in jobs}
     for _ in range(options.runs):

@@ -30,6 +30,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The acoustic gradient against Devito](acoustic-speed.md)
 - [The acoustic gradient, tuned again](acoustic-retuning.md)
 - [A plain adjoint first, and a wide one only where the terms cancel](plain-adjoint.md)
+- [Awkward jobs: wide adjoints, receivers, thin slabs and dear cells](awkward-jobs.md)
 - [The program's heap is tcmalloc](heap.md)
 
 ## Models and numerics
