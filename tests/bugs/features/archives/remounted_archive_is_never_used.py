@@ -14,7 +14,7 @@ if "inside" not in sys.argv:
     os.execvp("unshare", ["unshare", "-m", sys.executable, *sys.argv, "inside"])
 
 with lab() as c:
-    c.result(c.submit(job(c.root / "first")))
+    c.result(first := c.submit(job(c.root / "first")))
     assert c.catch_up()
     dead = os.open("/dev/fuse", os.O_RDWR)  # Nobody serves it.
     options = f"fd={dead},rootmode=40000,user_id=0,group_id=0"
@@ -25,7 +25,7 @@ with lab() as c:
     subprocess.run(["umount", "-icl", c.shared], check=True)
     if CONTROL:
         os.close(dead)
-    assert c.entries(1)
+    assert c.entries(first)
     ids.append(c.submit(job(c.root / "after", seed=2)))
     before = {id: c.result(id) for id in ids}
     c.catch_up(150)

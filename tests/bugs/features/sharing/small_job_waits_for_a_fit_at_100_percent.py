@@ -30,7 +30,7 @@ def recording(folder, site, margin):
     return forward(folder, job)["activation_0"][margin:]
 
 
-with cluster(3, "64MiB") as c:
+with cluster(3, "65MiB") as c:
     ana, bob, cy = (user(c, name) for name in ("ana", "bob", "cy"))
     inside, outside = recording(c.root / "in", (1, 1), 0), recording(c.root / "out", (-4, 5), 18)
     fit = {
