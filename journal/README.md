@@ -56,6 +56,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The band keeps the dense run's bits](equal-bits.md)
 - [Fewer cells for hearts far from a fit, and for signals](fewer-cells.md)
 - [The core of the band, for the reverse pass](band-core.md)
+- [Why one full-size seed ran twice](kinks-in-large-runs.md)
 
 ## Ghosts, checkpoints and saves
 
@@ -82,6 +83,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Each save checks all that it rests on](saves-check-their-ground.md)
 - [One planner of checkpoints](one-checkpoint-planner.md)
 - [Plans that count what is in use](true-plans.md)
+- [Segments as long as each moment's memory allows](tapered-segments.md)
 
 ## Recovery
 
