@@ -108,17 +108,26 @@ def crossing(dice: Generator, has_fault: bool, cluster: adhex.Cluster) -> Trial:
     return anisotropy(dice, has_fault, cluster, int(dice.integers(2, 4)))
 
 
-def window(dice: Generator, has_fault: bool, cluster: adhex.Cluster) -> Trial:
-    cells, margin = int(dice.integers(48, 66)), 20 * has_fault
+def window(
+    dice: Generator, has_fault: bool, cluster: adhex.Cluster, opens: Array | bool = True
+) -> Trial:
+    """`opens` says beyond which of each axis's two edges the tissue goes on."""
+    cells, margins = int(dice.integers(48, 66)), np.full((2, 2), 20) * opens * has_fault
     sigma = 0.3 * tissue(dice, cells, 0.25, ["flat", "smooth", "scar", "scar", "scar"])
     job = sheet(cells, 0.25, [dice.uniform(2.5, cells / 4 - 2.75, 2)])
-    wider = np.pad(sigma, margin, "edge")
-    grid = {"shape": [*wider.shape, 1], "origin": [-margin / 4, -margin / 4, 0]}
+    wider = np.pad(sigma, margins, "edge")
+    grid = {"shape": [*wider.shape, 1], "origin": [*(-margins[:, 0] / 4), 0]}
     times = cluster.run(job.replace(grid=grid, tissue={"sigma_l": wider, "sigma_t": wider}))
-    seen = times.activation()[margin:, margin:][:cells, :cells]
+    seen = times.activation()[margins[0, 0] :, margins[1, 0] :][:cells, :cells]
     points = recorded(dice, seen, 0.25, dice.choice([25, 30, 40, 64]), dice.uniform(0.15, 0.5))
     guess = {"sigma_l": 0.25, "sigma_t": 0.25}
     return Trial(cluster.run(fitted(job, seen, guess, [{"observed": points}])), sigma)
+
+
+def half_window(dice: Generator, has_fault: bool, cluster: adhex.Cluster) -> Trial:
+    """One or two of its edges are open."""
+    opens = dice.permutation(4) < dice.integers(1, 3)
+    return window(dice, has_fault, cluster, opens.reshape(2, 2))
 
 
 def low_passed(dice: Generator, rows: Array) -> Array:
@@ -190,7 +199,7 @@ def steep(dice: Generator, has_fault: bool, cluster: adhex.Cluster) -> Trial:
 
 
 KINDS: dict[str, Callable[[Generator, bool, adhex.Cluster], Trial]] = {
-    one.__name__: one for one in (anisotropy, crossing, window, ecg, steep)
+    one.__name__: one for one in (anisotropy, crossing, window, half_window, ecg, steep)
 }
 
 

@@ -98,3 +98,11 @@ def test_a_scar_hides_no_false_rim_from_thirty_electrodes(margin):
     assert ("goes on beyond" in fit.info["verdict"]) == (margin > 0)
     trusted = fit["trust"][..., 0] > 0.5
     assert (false & trusted).mean() < 0.02 if margin else trusted.mean() > 0.4
+
+
+def test_a_false_rim_has_no_trust_where_the_front_grazes_the_edge():
+    sigma = np.where(np.hypot(*(np.indices((52, 52)).T / 4 - [4, 6]).T) < 2.2, 0.1, 0.3)
+    window, walled = (fit_in_a_window(sigma, margin, (6, 10), 30, 7) for margin in (20, 0))
+    false = window["sigma_l"] < np.minimum(0.8 * sigma[..., None], 0.9 * walled["sigma_l"])
+    assert false.mean() > 0.2
+    assert (false & (window["trust"] > 0.5)).mean() < 0.01

@@ -27,10 +27,6 @@ Routine doubt_overhangs(const Fitted& fitted);
 inline constexpr double approach_width = 1;
 void add_blur(const std::string& name, double width, Ops& ops);
 
-/// Writes where a beat's fronts gain before the walls, as their slowness towards those, blurred
-/// over `width` mm.
-void add_lead_of_walls(const Grid& grid, int beat, double width, const std::string& into, Ops& ops);
-
 /// ms. Residuals with a pattern, as in a fit that was cut short, add up like fewer and larger ones.
 double noise_of_sums(const BeatOutcome& beat);
 

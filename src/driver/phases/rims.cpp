@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "driver/phases/checks.hpp"
+#include "driver/phases/edges.hpp"
 #include "fit/judgement.hpp"
 #include "model/parameter_names.hpp"
 
@@ -29,33 +30,11 @@ constexpr double least_lone_ratio = 0.84;
 constexpr double least_recorded_share = 0.25;
 constexpr double least_slow_share = 1.0 / 3;
 constexpr double enough_length = 10;  // mm
-/// Tissue that fills so much of its grid has the grid's shape.
-constexpr double least_filled_share = 0.9;
 
 const std::string rim_name = "rim.cells";
 const std::string speed_name = "rim.speed";
 const std::string inner_name = "rim.inner";
 const std::string mark_name = "rim.mark";
-
-struct Edge {
-  int axis;
-  int side;  ///< -1 or 1
-  double spacing;
-  double length = 0;  ///< mm
-
-  int cells_in(double width) const {
-    return std::max(static_cast<int>(std::lround(width / spacing)), 1);
-  }
-  /// Writes 1 in the cells that are so many or more from it, and 0 in the others.
-  void add_beyond(int cells, const std::string& into, sweep::Ops& ops) const {
-    ops.insert(ops.end(), {Combine{into, {}, 1}, sweep::Look{into, into, axis, side * cells}});
-  }
-  /// The other way round.
-  void add_within(int cells, const std::string& into, sweep::Ops& ops) const {
-    add_beyond(cells, into, ops);
-    ops.emplace_back(Combine{into, {{-1, into}}, 1});
-  }
-};
 
 /// The sign of the change that quickens a front, or 0 if none is known to.
 int quickening(const fit::Unknown& unknown) {
@@ -110,60 +89,23 @@ int slowness_of(const Edge& edge, std::span<const double> sums) {
   return (is_rim(4) ? 1 : 0) + (is_rim(6) ? 1 : 0);
 }
 
-/// For each axis, counts the cells with which the tissue begins, and all cells.
-sweep::Ops counting_of_walls(const Grid& grid) {
-  sweep::Ops ops;
-  for (int axis = 0; axis < 3; ++axis) {
-    if (grid.thin(axis) || grid.periodic[axis]) {
-      ops.emplace_back(Combine{rim_name, {}, 1.0 / grid.shape[axis]});
-    } else {
-      Edge{axis, -1, grid.spacing[axis]}.add_within(1, rim_name, ops);
-    }
-    ops.emplace_back(fit::SumRegions{rim_name});
-  }
-  ops.emplace_back(fit::Drop{{rim_name}});
-  return ops;
-}
-
-/// Those of a sheet, a strip or a slab, whatever its mask. A whole heart has none: it is about as
-/// thick along two axes, or all three. `walls` are the sums of counting_of_walls().
-std::vector<Edge> edges_of(const Grid& grid, const Values& walls) {
-  const double cells = walls[1];
-  Point extent;  // The mean length of the tissue's stretches along each axis.
-  for (std::size_t axis = 0; axis < 3; ++axis)
-    extent[axis] = (cells / walls[2 * axis] - 1) * grid.spacing[axis];
-  const auto is_long = [&](double length) {
-    return length > 0 && length >= (2 - 1e-9) * std::ranges::min(extent);
-  };
-  const bool is_box = cells >= least_filled_share * static_cast<double>(grid.box().size());
-  const bool is_flat = std::ranges::min(extent) == 0 || std::ranges::count_if(extent, is_long) == 2;
-  std::vector<Edge> edges;
-  for (int axis = 0; axis < 3; ++axis) {
-    if (!(is_box || is_flat) || !is_long(extent[axis]) || grid.periodic[axis]) continue;
-    const double length = std::max(extent[(axis + 1) % 3], extent[(axis + 2) % 3]);
-    for (const int side : {-1, 1}) edges.push_back({axis, side, grid.spacing[axis], length});
-  }
-  return edges;
-}
-
 }  // namespace
 
 Routine check_walls(const Fitted& fitted) {
   if (!fitted.is_heart()) co_return;
-  Values walls;
-  co_await fitted.fit.add_up(counting_of_walls(fitted.problem.grid), walls);
-  fitted.fit.become(saves::DoubtingWalls{!edges_of(fitted.problem.grid, walls).empty()});
+  std::vector<Edge> edges;
+  co_await find_edges(fitted, edges);
+  fitted.fit.become(saves::DoubtingWalls{!edges.empty()});
 }
 
 Routine check_rims(const Fitted& fitted) {
   const fit::Settings& settings = fitted.settings;
   if (!fitted.is_heart()) co_return;
-  Values walls;
-  co_await fitted.fit.add_up(counting_of_walls(fitted.problem.grid), walls);
+  std::vector<Edge> edges;
+  co_await find_edges(fitted, edges);
   Ops withdrawal;
   std::vector<std::string> slow;
   int slowness = 0;
-  const std::vector<Edge> edges = edges_of(fitted.problem.grid, walls);
   for (const Edge& edge : edges) {
     int own = 0;
     for (const fit::Unknown& unknown : settings.unknowns) {

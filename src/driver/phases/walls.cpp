@@ -248,13 +248,6 @@ double noise_of_sums(const BeatOutcome& beat) {
          std::sqrt(1 + neighbours * (alike - of_sound_fits) / (1 - alike));
 }
 
-void add_lead_of_walls(const Grid& grid, int beat, double width, const std::string& into,
-                       Ops& ops) {
-  ops.emplace_back(fit::Combine{into});
-  for (int axis = 0; axis < 3; ++axis) add_slowness_along(grid, beat, axis, into, ops);
-  turn_slowness_to_lead(width, into, ops);
-}
-
 PhasePointer make_phase(Fit& fit, saves::DoubtingWalls& saved) {
   return std::make_unique<DoubtingWalls>(fit, saved);
 }

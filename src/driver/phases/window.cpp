@@ -3,14 +3,16 @@
 // the recorded tissue goes on, as around a camera's window. The kernel has no open edges, so that
 // search has the walls' lead taken off the recorded times.
 //
-// A fit is at a minimum. So its residuals' product with the lead is the slope of the best loss from
-// walls towards a window, and bounds what the search could gain. It is left out only if that bound
-// already rules the window out. A first look is at no minimum, and so has no such bound.
+// A fit is at a minimum. So its residuals' product with an edge's lead is the slope of the best
+// loss from a wall towards an open edge, and bounds what opening it could gain. The search opens
+// each edge but those that this bound speaks against. A first look is at no minimum, and so has no
+// such bound.
 //
 // Unless the recordings rule the window out, the fit is trusted only where the two agree.
 #include <cmath>
 
 #include "driver/phases/checks.hpp"
+#include "driver/phases/edges.hpp"
 #include "driver/phases/rival_search.hpp"
 #include "fit/judgement.hpp"
 #include "model/observables/observable.hpp"
@@ -21,21 +23,29 @@ namespace {
 
 using fit::Combine;
 using fit::Map;
+using fit::Pair;
 
 // The figures behind these are in journal/window-trial.md.
 
-/// ms: what a front gains at a wall. It gains that over the way that it covers in as long.
-constexpr double lead_at_wall = 1.25;
-/// These two are as a preference_for().
+/// A front gains as much at a wall whatever its angle. It does so over the way that it covers in so
+/// many ms: if it meets the wall head on, and if it grazes the wall.
+constexpr double head_on_reach = 0.75;
+constexpr double grazing_reach = 2.25;
+/// ms. A wall's area in each volume, blurred over a width and times that width, gains so much.
+constexpr double lead_of_area = 1.7;
+/// These three are as a preference_for().
+constexpr double wall_stands = -3;
 constexpr double ruled_out = -9;
 constexpr double preferred = 9;
-/// Where a front grazes a wall, the trial finds only half of the true difference.
-constexpr double most_apart = 1.05;
-/// The lead is known only roughly. So a cell counts as differing if this share around it does.
-constexpr double near_share = 0.25;
+/// The lead is known only roughly, so this is a third of the error that makes a cell false.
+constexpr double most_apart = 1.07;
+/// A cell counts as differing if this share around it does.
+constexpr double near_share = 0.5;
 
 const std::string gained_name = "window.lead";
 const std::string slowness_name = "window.slowness";
+const std::string head_on_name = "window.head_on";
+const std::string grazing_name = "window.grazing";
 const std::string scratch_name = "window.scratch";
 
 /// For each input with recorded times, the register that has them without the lead.
@@ -50,11 +60,10 @@ std::map<std::string, std::string> shifted_times(const Fitted& fitted) {
   return names;
 }
 
-/// Writes what the beat's fronts gain before the walls, in ms.
-Routine find_lead(const Fitted& fitted, int beat, Ops& ops) {
-  const Grid& grid = fitted.problem.grid;
+/// Writes the size of the beat's slowness, and gives its mean, or 0 if the beat has no front.
+Routine find_slowness(const Fitted& fitted, int beat, double& usual) {
   const std::string times = model::activation_name(beat);
-  ops = {Combine{slowness_name}};
+  Ops ops{Combine{slowness_name}};
   for (int axis = 0; axis < 3; ++axis) {
     ops.insert(ops.end(),
                {fit::TakeSlopes{times, axis, scratch_name}, Map{Map::square, scratch_name},
@@ -64,41 +73,84 @@ Routine find_lead(const Fitted& fitted, int beat, Ops& ops) {
                          sweep::Copy{times, scratch_name}, Map{Map::known, scratch_name},
                          fit::SumRegions{scratch_name}});
   Values sums;
-  co_await fitted.fit.add_up(std::exchange(ops, {}), sums);
-  ops.emplace_back(Combine{gained_name});
-  if (!(sums[0] > 0)) co_return;
-  const double usual = sums[0] / sums[2];
-  const double width = lead_at_wall / usual;
-  add_lead_of_walls(grid, beat, width, gained_name, ops);
-  add_blur(slowness_name, approach_width, ops);
+  co_await fitted.fit.add_up(std::move(ops), sums);
+  usual = sums[0] > 0 ? sums[0] / sums[2] : 0;
+  add_blur(slowness_name, approach_width, fitted.fit.ops);
   constexpr double least_share = 0.1;  // Some tissue has no front.
-  ops.insert(ops.end(),
-             {Combine{slowness_name, {{1 - least_share, slowness_name}}, least_share * usual},
-              fit::Pair{gained_name, fit::Pair::quotient, gained_name, slowness_name},
-              Combine{gained_name, {{2 * width, gained_name}}}});
+  fitted.fit.ops.emplace_back(
+      Combine{slowness_name, {{1 - least_share, slowness_name}}, least_share * usual});
 }
 
-/// Writes the shifted_times(). `promise` is the most that a window could be preferred by.
-Routine take_leads_off(const Fitted& fitted, double& promise) {
-  const auto names = shifted_times(fitted);
-  double slope = 0;
+/// Adds what the beat's fronts gain before an edge, in ms. It follows find_slowness().
+void add_lead(const Edge& edge, int beat, double usual_slowness, Ops& ops) {
+  if (usual_slowness == 0) return;
+  ops.emplace_back(fit::TakeSlopes{model::activation_name(beat), edge.axis, head_on_name});
+  add_blur(head_on_name, approach_width, ops);
+  edge.add_within(1, grazing_name, ops);
+  // The cosine between the front's way and the wall's normal shares the wall between the two.
+  ops.insert(ops.end(), {Pair{head_on_name, Pair::quotient, head_on_name, slowness_name},
+                         Combine{head_on_name, {{1.0 * edge.side, head_on_name}}},
+                         Map{Map::share, head_on_name},
+                         Pair{head_on_name, Pair::product, head_on_name, grazing_name},
+                         Combine{grazing_name, {{1, grazing_name}, {-1, head_on_name}}}});
+  for (const auto& [name, reach] :
+       {std::pair(head_on_name, head_on_reach), std::pair(grazing_name, grazing_reach)}) {
+    const double width = reach / usual_slowness;
+    add_blur(name, width, ops);
+    ops.emplace_back(
+        Combine{gained_name, {{1, gained_name}, {lead_of_area * width / edge.spacing, name}}});
+  }
+}
+
+/// For each edge, the most by which the recordings could prefer it to be open.
+Routine find_promises(const Fitted& fitted, const std::vector<Edge>& edges, Values& promises) {
+  promises.assign(edges.size(), 0);
+  const double loss = fitted.ending.history.back().loss;
   for (const Recording& of : fitted.recordings()) {
-    if (of.kind != model::Output::times) continue;
-    Ops ops;
-    co_await find_lead(fitted, of.beat, ops);
+    if (of.kind != model::Output::times || !(loss > 0)) continue;
+    double usual = 0;
+    co_await find_slowness(fitted, of.beat, usual);
     sweep::Weigh weigh = fitted.weighing(of, scratch_name);
     weigh.by_residual = true;
-    const model::Beat& beat = fitted.problem.beats[of.beat];
-    const std::string& into = names.at(observable(of.kind).input_names(beat, of.beat).front());
-    ops.insert(ops.end(), {weigh, fit::SumRegions{scratch_name, 0, gained_name},
-                           sweep::ShiftTimes{of.beat, gained_name, into}});
+    Ops ops{weigh};
+    for (const Edge& edge : edges) {
+      ops.emplace_back(Combine{gained_name});
+      add_lead(edge, of.beat, usual, ops);
+      ops.emplace_back(fit::SumRegions{scratch_name, 0, gained_name});
+    }
     Values sums;
     co_await fitted.fit.add_up(std::move(ops), sums);
-    slope -= sums.front();
+    for (std::size_t i = 0; i < edges.size(); ++i)
+      promises[i] -= sums[2 * i] / loss * fitted.freedom().points;
   }
-  fitted.fit.ops.emplace_back(fit::Drop{{gained_name, slowness_name, scratch_name}});
-  const double loss = fitted.ending.history.back().loss;
-  promise = loss > 0 ? slope / loss * fitted.freedom().points : 0;
+}
+
+/// Those that the trial opens. A true wall among them would rule the open ones out with it.
+Routine find_doubted_edges(const Fitted& fitted, std::vector<Edge>& doubted) {
+  std::vector<Edge> edges;
+  co_await find_edges(fitted, edges);
+  Values promises(edges.size());
+  if (!fitted.is_first_look()) co_await find_promises(fitted, edges, promises);
+  for (std::size_t i = 0; i < edges.size(); ++i) {
+    if (promises[i] > wall_stands) doubted.push_back(edges[i]);
+  }
+}
+
+/// Writes the shifted_times().
+Routine take_leads_off(const Fitted& fitted, const std::vector<Edge>& open) {
+  const auto names = shifted_times(fitted);
+  for (const Recording& of : fitted.recordings()) {
+    if (of.kind != model::Output::times) continue;
+    double usual = 0;
+    co_await find_slowness(fitted, of.beat, usual);
+    Ops ops{Combine{gained_name}};
+    for (const Edge& edge : open) add_lead(edge, of.beat, usual, ops);
+    const model::Beat& beat = fitted.problem.beats[of.beat];
+    const std::string& into = names.at(observable(of.kind).input_names(beat, of.beat).front());
+    ops.emplace_back(sweep::ShiftTimes{of.beat, gained_name, into});
+    Values none;
+    co_await fitted.fit.add_up(std::move(ops), none);
+  }
 }
 
 void drop_shifted_times(const Fitted& fitted) {
@@ -210,13 +262,15 @@ Routine end_checks(Fit& fit) {
     Ops ops{fit::SumRegions{fit::trust_name}};
     Values trusted;
     co_await fit.add_up(std::move(ops), trusted);
-    double promise = 0;
-    if (trusted.front() > 0) co_await take_leads_off(fitted, promise);
-    if (trusted.front() > 0 && (promise > ruled_out || fitted.is_first_look())) {
+    std::vector<Edge> open;
+    if (trusted.front() > 0) co_await find_doubted_edges(fitted, open);
+    if (!open.empty()) co_await take_leads_off(fitted, open);
+    fit.ops.emplace_back(
+        fit::Drop{{gained_name, slowness_name, scratch_name, head_on_name, grazing_name}});
+    if (!open.empty()) {
       put_checked_trust_by(fit, all_checks());
       co_return fit.become(saves::TryingWindow{});
     }
-    drop_shifted_times(fitted);
   }
   co_await begin_error_bars(fit);
 }
