@@ -109,7 +109,7 @@ def crossing(dice: Generator, has_fault: bool, cluster: adhex.Cluster) -> Trial:
 
 
 def window(
-    dice: Generator, has_fault: bool, cluster: adhex.Cluster, opens: Array | bool = True
+    dice: Generator, has_fault: bool, cluster: adhex.Cluster, opens: NDArray[np.bool_] | bool = True
 ) -> Trial:
     """`opens` says beyond which of each axis's two edges the tissue goes on."""
     cells, margins = int(dice.integers(48, 66)), np.full((2, 2), 20) * opens * has_fault
