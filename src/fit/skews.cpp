@@ -12,7 +12,7 @@ namespace {
 
 /// The deviation of each part of the tensor's logarithm, in a job that gives an anisotropy and in
 /// one that gives none. The first is that of fibres that are about 20 degrees off.
-constexpr double doubt_of_given = 0.17;
+constexpr double doubt_of_given = 0.27;
 constexpr double doubt_of_none = 0.35;
 /// Of the doubt's precision. It keeps a step finite where nothing is seen.
 constexpr double least_precision = 0.3;
@@ -21,8 +21,10 @@ constexpr double share_left = 0.05;
 
 /// Of the skew's mean square, in the doubt's square.
 constexpr double doubt_by_distance = 2;
-/// Of the likelihood's own deviation. The members' detail and noise give the rest.
-constexpr double share_of_chance = 0.8;
+/// A search shows only part of its anisotropy's error, so the next one goes further.
+constexpr double step_gain = 1.3;
+/// Of the likelihood's own deviation, which is well under its true error.
+constexpr double gain_on_chance = 1.7;
 constexpr double most_doubts = 4;
 /// With so many free points, a search's field and residuals count half.
 constexpr double few_points = 15;
@@ -143,8 +145,8 @@ Factors next_skew(const Settings& settings, const Grid& grid, int member, const 
   Factors apart{};
   for (int i = 0; i < bearing_terms; ++i) {
     if (doubts[i] == 0) continue;
-    shown[i] = last[i] / doubts[i] + in_field[i] + in_residuals[i];
-    apart[i] = balanced_sign(member, 1 + i) + share_of_chance * chance[i] - shown[i];
+    shown[i] = last[i] / doubts[i] + step_gain * (in_field[i] + in_residuals[i]);
+    apart[i] = balanced_sign(member, 1 + i) + gain_on_chance * chance[i] - shown[i];
   }
   const Factors unseen = solution_of(plus(of_both, crossing, 1), apart);
   Factors skew{};
