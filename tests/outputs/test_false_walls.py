@@ -42,11 +42,12 @@ def test_a_window_is_told_from_true_walls(kind, goes_on):
     assert fit["trust"][window & (out > HALF - 2)].any() != goes_on
 
 
-def fit_in_a_window(sigma, margin, site, count, seed):
-    """Of 13 x 13 mm, in tissue that goes on for so many cells."""
+def fit_in_a_window(sigma, margin, site, count, seed, opens=((1, 1), (1, 1))):
+    """Of 13 x 13 mm, in tissue that goes on for so many cells beyond the edges that it opens."""
+    margins = margin * np.array(opens)
 
-    def sheet(margin, sigma):
-        grid = {"shape": [52 + 2 * margin] * 2 + [1], "origin": [-margin / 4, -margin / 4, 0]}
+    def sheet(low, sigma, shape=(52, 52)):
+        grid = {"shape": [*shape, 1], "origin": [*(-low / 4), 0]}
         return adhex.Job(
             {
                 "kind": "forward",
@@ -62,11 +63,12 @@ def fit_in_a_window(sigma, margin, site, count, seed):
     places = np.column_stack([51 * dice.random((count, 2)), np.zeros(count)])
     keys = {"parameters": ["scale"], "bounds": {"scale": [0.1, 2]}}
     with adhex.Cluster(nodes=1, threads=1) as local:
-        truth = local.run(sheet(margin, np.pad(sigma, margin, "edge")))
-        window = truth.activation()[margin:, margin:][:52, :52]
+        wider, low = np.pad(sigma, margins, "edge"), margins[:, 0]
+        truth = local.run(sheet(low, wider, wider.shape))
+        window = truth.activation()[low[0] :, low[1] :][:52, :52]
         times = map_coordinates(window, places.T, order=1) + dice.normal(0, 0.3, count)
         beat["observed"] = np.column_stack([places / 4, times])
-        return local.run(sheet(0, 0.25).replace(kind="fit", fit=keys))
+        return local.run(sheet(np.zeros(2), 0.25).replace(kind="fit", fit=keys))
 
 
 def test_a_rim_that_the_field_and_the_residuals_share_is_not_trusted():
@@ -106,3 +108,10 @@ def test_a_false_rim_has_no_trust_where_the_front_grazes_the_edge():
     false = window["sigma_l"] < np.minimum(0.8 * sigma[..., None], 0.9 * walled["sigma_l"])
     assert false.mean() > 0.2
     assert (false & (window["trust"] > 0.5)).mean() < 0.01
+
+
+def test_true_walls_do_not_rule_out_one_open_edge():
+    fit = fit_in_a_window(np.full((52, 52), 0.3), 20, (4, 5), 40, 6, opens=((1, 0), (0, 0)))
+    false = abs(fit["sigma_l"] / 0.3 - 1) > 0.2
+    assert false.mean() > 0.05
+    assert (false & (fit["trust"] > 0.5)).mean() < 0.01
