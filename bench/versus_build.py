@@ -20,6 +20,8 @@ import ventricles
 Job = dict[str, Any]
 NIEDERER = Path(__file__).resolve().parents[1] / "examples/niederer/job.toml"
 TOLERANCE = 1e-12
+# There the last bit of a conductivity moves a gradient nearly as far: see journal/equal-bits.md.
+TOLERANCE_NEAR_A_FIT = 1e-11
 
 
 def written(options: argparse.Namespace, job: Job) -> list[str]:
@@ -150,6 +152,7 @@ def run(options: argparse.Namespace, program: str, command: list[str], out: Path
 
 def compare(options: argparse.Namespace, name: str) -> None:
     command = JOBS[name](options)
+    tolerance = TOLERANCE_NEAR_A_FIT if JOBS[name] is heart_near_a_fit else TOLERANCE
     for _ in range(options.runs):
         for number, program in enumerate(options.adhex):
             out = options.work / f"result-{number}"
@@ -170,7 +173,7 @@ def compare(options: argparse.Namespace, name: str) -> None:
                 flush=True,
             )
             # A search amplifies rounding, and two builds may search differently.
-            assert error <= TOLERANCE or result["job"]["kind"] == "fit"
+            assert error <= tolerance or result["job"]["kind"] == "fit"
 
 
 def main() -> None:

@@ -85,5 +85,19 @@ So the risk ranks jobs rightly, but was some hundred times too low. A late cross
 It took 143.5 s, 145.2 s and once over 200 s with its set-up; and now 45.3, 46.6 and 56.0 s. That is 3.1 times. The guest's host was crowded: its processors waited for a sixth of their time, and the former build takes 97 s on a quiet one.
 Threads now wait for 59% of the run, where they waited for 36%, so the sharing of a block is the next limit.
 
+## Against the exact gradient
+Near a fit, the ventricles' gradient is 1.6e-12 from that of 0.5.0, and so is their dense run's. To see which is right, we computed a smaller job's times in long double, with a program of its own.
+It has 96 x 96 x 40 cells of 0.25 mm, curved fibres, 90 ms, and 0.3 ms of noise. Its exact residuals were then given to both builds as a cotangent, and those two gradients agreed to 1e-14.
+
+| the worse of both fields, for two noises | this version | 0.5.0, densely |
+|---|---|---|
+| the times' mean error, in ms | 2.40e-14 | 2.41e-14 |
+| the gradient, against that of the exact residuals | 3.3e-11, 4.8e-11 | 3.3e-11, 4.8e-11 |
+| its change if both conductivities gain a last bit | 5.8e-12, 8.5e-12 | |
+| the two builds against each other | 1.2e-13, 1.7e-13 | |
+
+**Neither is nearer.** Both delay the front by about four last bits of its time, probably since both round constants such as `dt / tau_in`. That bias is a smooth residual, whose gradient does not cancel as the noise's does.
+The builds differ by a fiftieth of what an input's last bit does, so `bench/versus_build.py` now allows 1e-11 for that one job. The bound against a build's own dense run is as it was.
+
 ## What is left
 A looser tolerance keeps the former band and its estimates, so near a fit it can be slower than the default. Its second try could be this band, and not a dense run.
