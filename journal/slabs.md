@@ -79,3 +79,14 @@ A seam waits for all slabs, though it needs only two. That is the next thing to 
 
 ## One machine's share, again
 On a calmer AVX2 guest, `adhex bench larchmont --shape 256 128 128 --blocks 2 1 2 --threads 4` took 46.7, 47.8 and 45.8 s with 0.3.0, and 49.3, 46.3 and 46.5 s at 056f30fb, in turns. That is no gain, for a target of 1.35. The kernel is 89% of it.
+
+## Half as many slabs on a large node
+Three settings took turns on 32 threads of an EPYC guest, in one build with a switch for each. All gave the same bits. The figures are a model's, in seconds of `bench/versus_build.py`.
+
+| | `ventricles` | `slab` |
+|---|---|---|
+| a slab for each thread that the block is worth | 24.3, 23.1, 21.2 | 16.7, 16.3, 15.5 |
+| **one for every two** | 22.7, 20.4, 21.9 | 15.4, 15.0, 15.0 |
+| slabs of at least 24 planes, and not 12 | 25.0, 21.4, 22.3 | 15.6, 14.7, 15.2 |
+
+By the medians it gains 1.06 and 1.09, and in the worst turn 0.97 and 1.04. Nodes of up to 8 threads keep a slab for each, since [fewer were slower on four starved threads](stages-as-tasks.md#the-second-trial). Nothing between 4 and 32 was timed.

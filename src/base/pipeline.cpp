@@ -21,6 +21,8 @@ int Pipeline::runners() { return 1 + (own_helpers == nullptr ? 0 : own_helpers->
 
 int Pipeline::deserved() { return own_helpers == nullptr ? 1 : own_helpers->deserved(); }
 
+int Pipeline::threads() { return own_helpers == nullptr ? 1 : own_helpers->threads(); }
+
 Pipeline::Clock::duration Pipeline::borrowed() { return own_borrowed; }
 
 void Pipeline::run(int stages, const Work& work) {

@@ -31,17 +31,21 @@ class Pipeline {
     virtual int available() = 0;
     /// How many threads the caller's task is worth, itself included, beside the other tasks.
     virtual int deserved() { return 1 + available(); }
+    /// All that the node computes with.
+    virtual int threads() { return 1 + available(); }
     /// Between these two calls, helpers may take() stages and run_stage() them.
     virtual void offer(Pipeline& pipeline) = 0;
     virtual void withdraw(Pipeline& pipeline) = 0;
   };
 
-  /// These three are about the calling thread, which starts without helpers.
+  /// These are about the calling thread, which starts without helpers.
   static void set_helpers(Helpers* helpers);
   /// Itself and its available helpers.
   static int runners();
   /// For cuts that cost something. Some of the runners() have work of their own to finish first.
   static int deserved();
+  /// Of its node, busy or not.
+  static int threads();
   /// The time that helpers have worked on its pipelines so far, less the time that it waited for
   /// them.
   static Clock::duration borrowed();

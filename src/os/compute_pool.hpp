@@ -76,6 +76,7 @@ class ComputePool : private Pipeline::Helpers {
 
   int available() override;
   int deserved() override;
+  int threads() override { return size_; }
   void offer(Pipeline& pipeline) override;
   void withdraw(Pipeline& pipeline) override;
 

@@ -2,8 +2,17 @@
 
 #include <algorithm>
 
+#include "base/pipeline.hpp"
+
 namespace adhex::model {
 namespace {
+
+/// On a large node, two threads that follow each other in a slab lose less than a seam's second
+/// reading costs. On a small one they would share each stall. See journal/slabs.md.
+int slabs_for(int threads) {
+  constexpr int small_node = 8;
+  return Pipeline::threads() > small_node ? (threads + 1) / 2 : threads;
+}
 
 std::vector<int> cut_planes(const Selection& awake, int stages, int slabs, Range inner) {
   const Range all{std::max(awake.planes().begin, inner.begin),
@@ -50,7 +59,7 @@ std::vector<int> cut_rows(const Selection& awake, Range planes, int stages, int 
 }  // namespace
 
 Cuts::Cuts(const Selection& awake, int stages, int most_lines, int threads, Range inner)
-    : planes(cut_planes(awake, stages, threads, inner)) {
+    : planes(cut_planes(awake, stages, slabs_for(threads), inner)) {
   // All pieces' first strips come first, so that threads seldom have to follow each other.
   const auto strips_of = [&](const std::vector<Piece>& pieces) {
     std::vector<Strip> next;
