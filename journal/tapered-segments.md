@@ -46,4 +46,5 @@ We printed the most that the tape and the checkpoints took of a node's limit. Th
 | the slab, 0.9 of it | | 0.99 |
 
 **So the first plan was untrue near a fit.** The guess is of the narrow band. Equal segments had hidden that, since most of their memory is tape, which holds only the core.
-Checkpoints now count at their largest, 0.45. The first plan's units were 43 and 186. A job that outgrows its plan still goes on from its save with a dense one.
+Checkpoints now count at their largest, 0.45, and the slab's tightest plan then used 0.98 near a fit. That is little room, and only those two jobs were tried.
+The first plan's units were 43 and 186. A job that outgrows its plan still goes on from its save with a dense one.
