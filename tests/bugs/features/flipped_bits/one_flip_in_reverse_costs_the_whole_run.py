@@ -1,4 +1,4 @@
-"""One bit of a conductivity flips in a node's memory, 3,000 steps into a reverse pass of 4,000.
+"""One bit of a cell's tau_in flips in a node's memory, 3,000 steps into a reverse pass of 4,000.
 Every earlier save has passed its checks and is on two machines, so the job must go on from the
 reverse pass. In the control the node is killed instead. Needs what harness/hosts.py needs."""
 
@@ -17,9 +17,8 @@ with lab(3) as c:
     field = np.full(SHAPE, 0.3)
     field[20, 20, 20] = MARK
     np.save(c.root / "field.npy", field)
-    more = "[resources]\nsave_every=256"
+    more = '[model]\ntau_in="field.npy"\n[resources]\nsave_every=256'
     path = sheet(c.root / "job.toml", "gradient", SHAPE, (1, 1, 1), STEPS, more=more)
-    path.write_text(path.read_text().replace("sigma_l=0.3", 'sigma_l="field.npy"'))
     id = c.submit(path)
     (node,) = seen(c, id, lambda s: s["saved_phase"] == "reverse", 150)["nodes"]
     places = list(places_anywhere(MARK, pid := c.pids(node)[0]))
