@@ -12,6 +12,7 @@
 #include "placement/teams.hpp"
 #include "placement/units.hpp"
 #include "protocol/cost_model.hpp"
+#include "saves/checkpoint_plan.hpp"
 
 namespace adhex::placement {
 namespace {
@@ -168,21 +169,24 @@ std::optional<Plan> Placer::on_its_own(const LiveJob& live, const Occupancy& oth
     return std::tuple(node.memory >= block, use.taken == 0, node.speed, own.contains(node.name),
                       use.jobs.empty());
   });
-  for (double least = std::min(threads, unit_of(live, others).least); !nodes.empty();
+  const Unit& unit = unit_of(live, others);
+  const auto is_whole = [&](const Candidate& node) {
+    return node.memory >= unit.machine.memory - unit.machine.memory / headroom_divisor;
+  };
+  // A first deal is compact, so all of a node's blocks are awake at once, and seem to need far more
+  // memory than they will after the search.
+  const bool counts_on_band = !live.demand.awake.shares.empty() &&
+                              !saves::circumstances_of(live.progress, false).has_outgrown_band;
+  for (double least = std::min(threads, unit.least); !nodes.empty();
        least = std::max({least, threads, 1.0}) * 1.5) {
-    std::vector<Candidate> some = first_with(threads, std::max(least, 1.0), nodes);
+    const std::vector<Candidate> some = first_with(threads, std::max(least, 1.0), nodes);
     const bool are_all = some.size() == nodes.size();
-    std::optional<Plan> plan = plan_on(live, std::move(some));
-    if (has_room_to_work(plan, live, others)) return plan;
-    if (!are_all) continue;
+    const bool is_unit = std::ranges::count_if(some, is_whole) * unit.machine.threads >= unit.least;
+    std::optional<Plan> plan = plan_on(live, some);
     // It is due no more than its unit, even if it has outgrown that.
-    const Unit& unit = unit_of(live, others);
-    const auto is_whole = [&](const Candidate& node) {
-      return node.memory >= unit.machine.memory - unit.machine.memory / headroom_divisor;
-    };
-    const bool is_unit =
-        std::ranges::count_if(nodes, is_whole) * unit.machine.threads >= unit.least;
-    return is_unit ? plan : std::nullopt;
+    if (plan && is_unit && (counts_on_band || are_all)) return plan;
+    if (has_room_to_work(plan, live, others)) return plan;
+    if (are_all) break;
   }
   return std::nullopt;
 }

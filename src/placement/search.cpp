@@ -205,6 +205,8 @@ bool is_even(const Demand& demand, const Plan& plan) {
 Plan refined(const Demand& one_team, Plan plan, const Placement& previous) {
   if (is_even(one_team, plan)) return plan;
   std::vector<std::uint32_t> movable = moved_blocks(plan.placement, previous);
+  if (2 * movable.size() > plan.placement.node_of_block.size())
+    movable = moved_blocks(plan.placement, {});
   return searched(one_team, std::move(plan), std::move(movable),
                   static_cast<double>(one_team.blocks.size()), thorough_seconds);
 }

@@ -6,9 +6,9 @@
 
 namespace adhex::placement {
 
-/// Blocks that are where `previous` has them stay there, and every node keeps a block. Returns
-/// `plan` unless that gains 3%. The same arguments give the same plan. It takes at most a hundredth
-/// of the time of an evaluation, and a third of a second.
+/// Blocks that are where `previous` has them stay there, unless most have moved, and every node
+/// keeps a block. Returns `plan` unless that gains 3%. The same arguments give the same plan. It
+/// takes at most a hundredth of the time of an evaluation, and a third of a second.
 Plan refined(const control::Demand& one_team, Plan plan, const Placement& previous);
 
 /// The same for the plan that a job is running on. Any block may move, but a node takes at most a

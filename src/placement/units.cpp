@@ -39,13 +39,15 @@ std::size_t machines_of(const control::Demand& demand, Share machine, std::size_
   if (!fewest)
     return planner.fewest_machines({machine.memory, any_disk, machine.threads}, 1)
         .value_or(with_ample);
+  // The search deals a band's blocks for speed, so its deal needs more memory than the planner's.
+  const std::size_t enough = *fewest + (demand.awake.shares.empty() ? 0 : *fewest / 10);
   // Where only one or two units would run, one more may be worth a little recomputation.
-  const std::size_t units = cluster / *fewest;
+  const std::size_t units = cluster / enough;
   const std::size_t fewer = cluster / (units + 1);
-  if (units == 0 || units > 2 || fewer < 2 || !planner.plan_on(fewer - 1, machine)) return *fewest;
+  if (units == 0 || units > 2 || fewer < 2 || !planner.plan_on(fewer - 1, machine)) return enough;
   const double worth = std::pow(1 + 1.0 / units, waste_by_machines);
   const auto plan = planner.plan_on(fewer, machine);
-  return plan && time_factor(plan->recomputations) < worth ? fewer : *fewest;
+  return plan && time_factor(plan->recomputations) < worth ? fewer : enough;
 }
 
 /// One user's large jobs.

@@ -153,6 +153,18 @@ TEST_F(Units, EachBeatOfALoneJobGetsOne) {
   EXPECT_GE(placement.nodes.size(), 15U);
 }
 
+TEST(SmallMachines, RunAsManyBandedJobsAsTheyHaveUnits) {
+  FakeCluster cluster({.nodes = 76, .memory = std::uint64_t{3200} << 20});
+  const Job job = placement::larchmont_gradient({512, 512, 256}, {4, 4, 4});
+  for (const char* user : {"a", "b", "c"}) cluster.submit({user}, job);
+  cluster.world.run_for(10s);
+  for (JobId id = 1; id <= 3; ++id) {
+    ASSERT_FALSE(cluster.stage.starts[id].empty()) << id;
+    const Assignment& last = cluster.stage.starts[id].back().assignment;
+    EXPECT_FALSE(saves::CheckpointPlan(last).whole().work.advances_again) << id;
+  }
+}
+
 TEST(NineMachines, RunTwoJobsWhoseUnitIsJustOverHalfOfThem) {
   FakeCluster cluster({.nodes = 9, .threads = 4, .memory = memory_for_five(large_job())});
   const std::array ids{cluster.submit(alice, large_job()), cluster.submit(bob, large_job())};
