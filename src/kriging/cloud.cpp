@@ -10,7 +10,7 @@ namespace adhex::kriging {
 namespace {
 
 constexpr std::size_t fewest_in_level = 12;
-constexpr int most_levels_taken = 3;
+constexpr std::array further_levels{1, 2, 3, 5, 7};
 
 }  // namespace
 
@@ -29,8 +29,10 @@ std::vector<int> Cloud::nearest(const Point& place, int count, int level) const 
 
 std::vector<int> Cloud::around(const Point& place, int count, int further) const {
   std::vector<int> points = nearest(place, count);
-  for (int level = 1; level < std::min(levels(), 1 + most_levels_taken); ++level)
-    std::ranges::copy(nearest(place, further, level), std::back_inserter(points));
+  for (const int level : further_levels) {
+    if (level < std::ssize(levels_))
+      std::ranges::copy(nearest(place, further, level), std::back_inserter(points));
+  }
   std::ranges::sort(points);
   points.erase(std::ranges::unique(points).begin(), points.end());
   return points;

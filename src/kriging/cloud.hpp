@@ -21,9 +21,8 @@ class Cloud {
 
   /// Nearest first. Level 0 has all points, and each next one the first quarter of the last.
   std::vector<int> nearest(const Point& place, int count, int level = 0) const;
-  int levels() const { return static_cast<int>(levels_.size()); }
 
-  /// The `count` nearest, and `further` of each of the next levels. They are sorted by their
+  /// The `count` nearest, and `further` of each of some higher levels. They are sorted by their
   /// numbers.
   std::vector<int> around(const Point& place, int count, int further) const;
 

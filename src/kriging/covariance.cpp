@@ -180,8 +180,9 @@ double Covariance::misfit(const Places& places, const Vector& values, Vector& gr
   const Eigen::LLT<Matrix> factor(matrix);
   if (factor.info() != Eigen::Success) return INFINITY;
   const Vector solved = factor.solve(values);
+  const Matrix root = factor.matrixL().solve(Matrix::Identity(count, count));
   const Matrix weights =
-      0.5 * (factor.solve(Matrix::Identity(count, count)) - solved * solved.transpose());
+      0.5 * (root.transpose().triangularView<Eigen::Upper>() * root - solved * solved.transpose());
   for (std::size_t i = 0; i < parts.size(); ++i)
     parts[i].pull_back(places, weights, gradient.data() + starts_[i]);
   double misfit = 0.5 * values.dot(solved);

@@ -21,8 +21,18 @@ constexpr double most_nodes = 1 << 18;
 constexpr int most_points_with_waves = 500;
 constexpr int waves_of_a_length = 32;
 
-constexpr int most_left_out = 192;
 constexpr int most_in_ball = 128;
+
+/// Where the fit leaves only noise, the map is little more than the fit, and more work gains
+/// nothing. On real maps, the brief effort loses 5%.
+struct Effort {
+  int samples;         ///< From which a covariance is learnt,
+  int tries;           ///< and how many covariances are tried.
+  int left_out;        ///< The most points that are.
+  double least_share;  ///< With less, the interpolators get none, and are not computed.
+};
+constexpr Effort brief{3, 14, 64, 0.2};
+constexpr Effort thorough{10, 30, 256, 0.02};
 
 /// In the share of physics. The rest goes to the beat without its detail.
 constexpr double share_of_detail = 0.75;
@@ -30,6 +40,7 @@ constexpr double share_of_detail = 0.75;
 /// The columns of a table of predictions, and the processes that make them. `detailed` has the
 /// covariance of `plain`, since the fit's own residuals are too small to show one.
 enum Member : std::uint8_t { plain, interpolator, spline, detailed };
+constexpr std::array all_members{plain, interpolator, spline};
 
 /// Sizes are in deviations of the recorded times, and lengths in the points' RMS radius.
 std::vector<Term> terms_of(Member member, int waves) {
@@ -87,7 +98,8 @@ struct Predictions {
   Eigen::MatrixX4d means;  ///< By Member.
   Eigen::MatrixX2d variances;
 
-  explicit Predictions(Eigen::Index count) : means(count, 4), variances(count, 2) {}
+  explicit Predictions(Eigen::Index count)
+      : means(count, 4), variances(Eigen::MatrixX2d::Zero(count, 2)) {}
 
   /// Of a blend: its members' own, and their disagreement.
   Vector variances_with(const Eigen::Vector4d& shares) const {
@@ -99,8 +111,10 @@ struct Predictions {
 
 class Mapper {
  public:
-  Mapper(const Lattice& lattice, std::vector<RecordedPoint> points, const ForEach& for_each)
+  Mapper(const Lattice& lattice, std::vector<RecordedPoint> points, const Effort& effort,
+         const ForEach& for_each)
       : lattice_(lattice),
+        effort_(effort),
         for_each_(for_each),
         points_(std::move(points)),
         cloud_(places_of(points_)),
@@ -122,19 +136,22 @@ class Mapper {
                             values(Eigen::all, Rows{plain, detailed}));
     for (const Member member : {interpolator, spline})
       processes_.emplace_back(terms_of(member, 0), places_, values.col(member));
-    const std::vector<Rows> samples = samples_of(cloud_);
-    in_parallel(2, [&](std::size_t member) { processes_[member].learn(samples); });
+    const std::vector<Rows> samples = samples_of(cloud_, effort.samples);
+    in_parallel(2, [&](std::size_t member) { processes_[member].learn(samples, effort.tries); });
   }
 
   PredictedMap map(const std::vector<RecordedPoint>& held_out) const {
     const Predictions left_out = cross_validate();
     const Eigen::MatrixX3d errors =
         left_out.means.leftCols<3>().colwise() - scaled(times_.head(left_out.means.rows()));
-    const Eigen::Vector3d best = shares_for(errors, {0.6, 0.2, 0.2});
+    Eigen::Vector3d best = shares_for(errors, {0.6, 0.2, 0.2});
+    const bool interpolates = 1 - best[plain] >= effort_.least_share;
+    if (!interpolates) best = {1, 0, 0};
     const Eigen::Vector3d without = shares_for(errors, {0, 0.5, 0.5});
     const Eigen::Vector4d shares(best[plain] * (1 - share_of_detail), best[interpolator],
                                  best[spline], best[plain] * share_of_detail);
-    const Predictions nodes = predict_nodes();
+    const Predictions nodes =
+        predict_nodes(std::span(all_members).first(interpolates || !held_out.empty() ? 3 : 1));
     const Vector corrections = corrections_of(nodes.means * shares);
     const Vector widths = half_widths(nodes.variances_with(shares));
     PredictedMap map{{corrections.begin(), corrections.end()}, {widths.begin(), widths.end()}};
@@ -237,9 +254,10 @@ class Mapper {
   }
 
   /// Adds to the trends in those `rows` of `into`.
-  void krige(const Rows& from, const Places& wanted, const Rows& rows, Predictions& into) const {
+  void krige(std::span<const Member> members, const Rows& from, const Places& wanted,
+             const Rows& rows, Predictions& into) const {
     const Places known = places_[from];
-    for (const Member member : {plain, interpolator, spline}) {
+    for (const Member member : members) {
       const Estimates found = processes_[member].predict(from, known, wanted, member != spline);
       into.means.col(member)(rows) += found.means.col(0);
       if (member == plain) into.means.col(detailed)(rows) += found.means.col(1);
@@ -250,7 +268,7 @@ class Mapper {
   /// How far some nodes that have no point of their own lie from the nearest, in mm.
   std::vector<double> gaps() const {
     std::vector<double> found;
-    for (std::uint64_t i = 0; i < 4 * most_left_out && found.size() < most_left_out; ++i) {
+    for (std::uint64_t i = 0; i < 1024 && std::ssize(found) < effort_.left_out; ++i) {
       const Point place = lattice_.position(static_cast<int>(mix(i + 1) % lattice_.size()));
       const double gap = cloud_.gap(place, cloud_.nearest(place, 1)[0]);
       if (gap > 0.7 * lattice_.spacing()) found.push_back(gap);
@@ -261,7 +279,7 @@ class Mapper {
   /// Predicts the first points, each without those that are nearer than one of the map's gaps.
   Predictions cross_validate() const {
     const std::vector<double> radii = gaps();
-    Predictions found(std::min(cloud_.size(), most_left_out));
+    Predictions found(std::min(cloud_.size(), effort_.left_out));
     found.means = trends(recorded_).topRows(found.means.rows());
     in_parallel(found.means.rows(), [&](std::size_t turn) {
       const int point = static_cast<int>(turn);
@@ -272,12 +290,12 @@ class Mapper {
       Rows from = cloud_.around(cloud_[point], static_cast<int>(ball.size()) + 24, 8);
       std::erase_if(
           from, [&](int other) { return other == point || std::ranges::count(ball, other) > 0; });
-      krige(from, places_[{point}], {point}, found);
+      krige(all_members, from, places_[{point}], {point}, found);
     });
     return found;
   }
 
-  Predictions predict_nodes() const {
+  Predictions predict_nodes(std::span<const Member> members) const {
     const int count = cloud_.size() <= most_taken_whole
                           ? 256
                           : std::clamp(24 * (lattice_.size() / cloud_.size()), 64, 256);
@@ -289,13 +307,14 @@ class Mapper {
       const Eigen::RowVector3d middle = wanted.positions.colwise().mean();
       found.means(nodes, Eigen::all) = trends(wanted);
       const int near = cloud_.size() <= most_taken_whole ? cloud_.size() : 64;
-      krige(cloud_.around({middle[0], middle[1], middle[2]}, near, 16), normalised(wanted), nodes,
-            found);
+      krige(members, cloud_.around({middle[0], middle[1], middle[2]}, near, 16), normalised(wanted),
+            nodes, found);
     });
     return found;
   }
 
   const Lattice& lattice_;
+  const Effort& effort_;
   const ForEach& for_each_;
   std::vector<RecordedPoint> points_;
   Cloud cloud_;
@@ -312,6 +331,18 @@ class Mapper {
   Places places_;
   std::vector<Process> processes_;  ///< By Member.
 };
+
+/// Whether the fit leaves only noise, or next to nothing.
+bool is_explained(const std::vector<RecordedPoint>& points, bool has_pattern) {
+  constexpr double slight = 0.05;  // ms
+  if (std::ranges::any_of(points, &RecordedPoint::set_aside)) return false;
+  double squares = 0;
+  for (const RecordedPoint& point : points) {
+    if (point.screened) squares += (point.time - point.simulated) * (point.time - point.simulated);
+  }
+  const double rms = std::sqrt(squares / static_cast<double>(points.size()));
+  return rms < (has_pattern ? slight : INFINITY);
+}
 
 }  // namespace
 
@@ -356,7 +387,9 @@ Index stride_for(const Grid& grid, std::uint64_t tissue_cells, const Evidence& e
 PredictedMap predict_map(const Lattice& lattice, const Evidence& evidence,
                          const ForEach& for_each) {
   const FlushSubnormals flush;
-  return Mapper(lattice, believed_points(evidence), for_each).map(evidence.held_out);
+  std::vector<RecordedPoint> points = believed_points(evidence);
+  const Effort& effort = is_explained(points, evidence.has_pattern) ? brief : thorough;
+  return Mapper(lattice, std::move(points), effort, for_each).map(evidence.held_out);
 }
 
 }  // namespace adhex::kriging

@@ -10,14 +10,12 @@ namespace adhex::kriging {
 namespace {
 
 constexpr int sample_size = 48;
-constexpr int most_samples = 8;
-constexpr int most_evaluations = 30;
 constexpr double least_gain = 0.05;  ///< In the logarithm of the likelihood.
 
 using Cost = std::function<double(const Vector& at, Vector& gradient)>;
 
 /// By BFGS from 0, in steps that move no parameter by more than 1.
-void minimise(const Cost& cost, Vector& at) {
+void minimise(const Cost& cost, int most_evaluations, Vector& at) {
   const Matrix identity = Matrix::Identity(at.size(), at.size());
   Vector gradient;
   double least = cost(at, gradient);
@@ -53,7 +51,7 @@ void minimise(const Cost& cost, Vector& at) {
 Process::Process(std::vector<Term> terms, const Places& places, Matrix values)
     : covariance_(std::move(terms)), places_(places), values_(std::move(values)) {}
 
-void Process::learn(const std::vector<Rows>& samples) {
+void Process::learn(const std::vector<Rows>& samples, int tries) {
   std::vector<std::pair<Places, Vector>> data;
   for (const Rows& rows : samples) data.emplace_back(places_[rows], values_(rows, 0));
   Vector best = Vector::Zero(covariance_.parameter_count());
@@ -66,7 +64,7 @@ void Process::learn(const std::vector<Rows>& samples) {
           cost += covariance_.misfit(places, values, gradient);
         return cost;
       },
-      best);
+      tries, best);
   covariance_.set(best);
 }
 
@@ -87,9 +85,9 @@ Estimates Process::predict(const Rows& from, const Places& known, const Places& 
   return found;
 }
 
-std::vector<Rows> samples_of(const Cloud& cloud) {
+std::vector<Rows> samples_of(const Cloud& cloud, int most) {
   if (cloud.size() <= most_taken_whole) return {cloud.nearest(cloud[0], cloud.size())};
-  const int count = std::min(most_samples, (cloud.size() + sample_size - 1) / sample_size + 1);
+  const int count = std::min(most, (cloud.size() + sample_size - 1) / sample_size + 1);
   std::vector<Rows> samples;
   std::vector<double> gaps(std::min(cloud.size(), 256), INFINITY);
   int centre = 0;

@@ -20,7 +20,8 @@ class Process {
 
   /// Takes the covariance that is likeliest, given the first column's values in each of these
   /// samples.
-  void learn(const std::vector<Rows>& samples);
+  /// It tries at most so many.
+  void learn(const std::vector<Rows>& samples, int tries);
 
   /// `known` has those rows of its places. The variances take most of the time.
   Estimates predict(const Rows& from, const Places& known, const Places& wanted,
@@ -35,8 +36,8 @@ class Process {
 /// So few points are never cut into samples or neighbourhoods.
 inline constexpr int most_taken_whole = 104;
 
-/// All points if they are few. Otherwise some small samples, of which some are close together and
-/// others far apart.
-std::vector<Rows> samples_of(const Cloud& cloud);
+/// All points if they are few. Otherwise at most so many small samples, whose middles lie far
+/// apart.
+std::vector<Rows> samples_of(const Cloud& cloud, int most);
 
 }  // namespace adhex::kriging
