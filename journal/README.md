@@ -170,6 +170,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Advice that helps, and what `smoothness` means](advice.md)
 - [Error bars](error-bars.md)
 - [Intervals on a prediction](intervals.md)
+- [Noise that neighbouring points share](correlated-noise.md)
 - [A predicted map of the recorded beat](predicted-map.md)
 - [Fits of repolarisation: a recording moves only what it can show](fits-of-repolarisation.md)
 - [The clock and the sign of recorded signals](signal-offset.md)

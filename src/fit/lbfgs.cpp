@@ -96,6 +96,7 @@ class Lbfgs final : public Descent {
   void tell(const Evaluated& evaluated) override {
     ADHEX_CHECK(state_.stage == Stage::evaluate);
     state_.evaluated = evaluated;
+    state_.evaluated.count /= state_.search.redundancy();
     state_.stale.clear();
     state_.stage = by_region() ? Stage::average : Stage::judge;
   }

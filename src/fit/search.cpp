@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numbers>
 #include <numeric>
+#include <utility>
 
 #include "fit/objective.hpp"
 #include "fit/turn.hpp"
@@ -40,6 +41,15 @@ constexpr double many_crossed = 0.05;
 /// One step that loses a front may just be too long. After more, fitted sites grow by this factor.
 constexpr int losses_before_widening = 2;
 constexpr double widening = 1.5;
+
+/// Points are counted as fewer once those iterations gain less than this share of the loss. Their
+/// residuals must correlate by more than the verdict allows, and be larger than what a sharp scar
+/// leaves of exact times, in ms.
+constexpr double slow_gain = 0.02;
+constexpr double least_alike = 0.12;
+constexpr double most_alike = 0.9;
+constexpr double least_shared_noise = 0.1;
+constexpr double least_recount = 1.7;  // It raises the weight by 30%.
 
 /// The change in the loss that the slope at a step's start promised.
 double promised(const Trial& trial) { return trial.record[Record::sg] - trial.record[Record::sy]; }
@@ -78,10 +88,34 @@ Search::Search(const Settings& settings)
 // The last stage has two shares of the iterations.
 Search::Next Search::judge(const Trial& trial, const Settings& settings) {
   const Next next = judge_in_stage(trial, settings);
-  if (smoothings_.empty()) return next;
+  if (smoothings_.empty()) return recounts(next, settings) ? Next::evaluate : next;
   const auto share = (iterations_ - stage_began_) / (std::ssize(smoothings_) + 2);
   const bool is_over = next == Next::finish || history_.back().number >= stage_began_ + share;
   return is_over && history_.back().number < iterations_ ? narrow() : next;
+}
+
+/// If it does, the next move is none, and is accepted whatever its loss.
+bool Search::recounts(Next next, const Settings& settings) {
+  const Iteration& last = history_.back();
+  if (!settings.automatic || settings.weight ||
+      std::cmp_greater_equal(last.number + settling_iterations, iterations_))
+    return false;
+  const bool slows =
+      next == Next::aim && gains_.size() == settling_iterations &&
+      std::accumulate(gains_.begin(), gains_.end(), 0.0) < slow_gain * last.movable_loss();
+  if (!slows && !converged_) return false;
+  const double alike = std::min(last.evaluated.correlation, most_alike);
+  if (alike < least_alike || last.evaluated.rms < least_shared_noise) return false;
+  // About the sum of a point's correlations with all others, on a surface.
+  const double redundancy = 1 + 5 * alike / (1 - alike);
+  if (redundancy < least_recount * redundancy_) return false;
+  redundancy_ = redundancy;
+  clear_move();
+  stage_began_ = static_cast<int>(history_.size());
+  renewing_ = true;
+  converged_ = false;
+  reason_ = {};
+  return true;
 }
 
 /// The next move is none, and is accepted whatever its loss.

@@ -12,6 +12,10 @@
 // in fast tissue, and the search would stall at that limit. So where steps keep losing a front, the
 // sites whose radii are fitted grow, and never shrink back.
 //
+// Noise that neighbouring points share pulls as fewer, independent points would, and would dig
+// false scars. So where the search has all but ended with such residuals, it counts the points as
+// fewer, which raises the regulariser's weight, and goes on. See journal/correlated-noise.md.
+//
 // A spike that misses its recording by its own width has no slope towards it. So a fit to signals
 // begins with them smoothed, and narrows that in stages. A stage ends where the search would, or
 // once it has had its share of the iterations.
@@ -54,6 +58,8 @@ class Search {
   Reason reason() const { return reason_; }
   bool converged() const { return converged_; }
   bool was_held_back() const;
+  /// How many recorded points count as one.
+  double redundancy() const { return redundancy_; }
 
   /// The ops that write the levels of the move in hand, from the last accepted iteration.
   void add_move(const Settings& settings, const Memory& memory, std::vector<FieldOp>& ops) const;
@@ -73,6 +79,7 @@ class Search {
   bool has_settled(const Settings& settings) const;
   Next judge_in_stage(const Trial& trial, const Settings& settings);
   Next narrow();
+  bool recounts(Next next, const Settings& settings);
   Next accept(const Trial& trial, Iteration iteration, const Settings& settings);
   Next go_on(const Trial& trial, const Settings& settings);
   Next shorten(const Trial& trial, double loss, const Settings& settings);
@@ -106,11 +113,13 @@ class Search {
   double least_radius_ = 0;  ///< mm. All sites lie in much the same tissue, so they share it.
   Values smoothings_;        ///< Those of the Settings that are left.
   int stage_began_ = 0;      ///< The number of the present stage's first iteration.
+  double redundancy_ = 1;
 
  public:
   ADHEX_FIELDS(iterations_, evaluations_, rejected_, curvature_, direction_, length_, history_,
                reason_, liftable_, whole_, before_lift_, shift_, step_, turning_, turns_, gains_,
-               converged_, renewing_, fronts_lost_, least_radius_, smoothings_, stage_began_)
+               converged_, renewing_, fronts_lost_, least_radius_, smoothings_, stage_began_,
+               redundancy_)
 };
 
 }  // namespace adhex::fit

@@ -8,6 +8,7 @@ import pytest
 from harness import adhex as command
 from harness import adhex_json
 from scipy.interpolate import RBFInterpolator
+from scipy.ndimage import gaussian_filter
 
 SHAPE, SPACING = (32, 32, 1), 0.5
 PLACES = np.moveaxis(np.indices(SHAPE), 0, -1) * SPACING
@@ -113,6 +114,16 @@ def test_times_at_the_stimulus_count_in_the_map(local, scarred):
     bump = 2 * np.exp(-np.sum((PLACES - [3, 2, 0]) ** 2, axis=-1) / 2)
     fit = local.run(fit_to(scarred + bump, iterations=3))
     assert fit["predicted_0"][6, 4, 0] == pytest.approx(scarred[6, 4, 0] + 2, abs=0.3)
+
+
+def test_shared_noise_goes_into_the_map_and_not_into_the_field(local):
+    noise = gaussian_filter(np.random.default_rng(0).normal(size=SHAPE), 1.2, mode="wrap")
+    recorded = true_times(local, 1) + 0.5 * noise / noise.std()
+    fit = local.run(fit_to(recorded, iterations=40))
+    least = min(row["weight"] for row in fit.info["history"])
+    as_if_independent = local.run(fit_to(recorded, iterations=20, smoothness=least))
+    assert rms(fit["sigma_l"] - 0.45) < 0.6 * rms(as_if_independent["sigma_l"] - 0.45)
+    assert rms(fit["predicted_0"] - recorded) < 0.1
 
 
 def test_the_command_and_python_give_the_same_bits(local, scarred, tmp_path, monkeypatch):
