@@ -29,10 +29,11 @@ struct Effort {
   int samples;         ///< From which a covariance is learnt,
   int tries;           ///< and how many covariances are tried.
   int left_out;        ///< The most points that are.
+  int neighbours;      ///< How many of its nearest points a node reads at least.
   double least_share;  ///< With less, the interpolators get none, and are not computed.
 };
-constexpr Effort brief{3, 14, 64, 0.2};
-constexpr Effort thorough{10, 30, 256, 0.02};
+constexpr Effort brief{3, 14, 64, 2, 0.2};
+constexpr Effort thorough{10, 30, 256, 10, 0.02};
 
 /// In the share of physics. The rest goes to the beat without its detail.
 constexpr double share_of_detail = 0.75;
@@ -295,20 +296,30 @@ class Mapper {
     return found;
   }
 
+  /// Each place's nearest are among them, so that tiles agree where they meet.
+  Rows points_for(const Eigen::MatrixX3d& tile) const {
+    const auto place = [](const Eigen::RowVector3d& row) { return Point{row[0], row[1], row[2]}; };
+    const Point middle = place(tile.colwise().mean());
+    if (cloud_.size() <= most_taken_whole) return cloud_.around(middle, cloud_.size(), 1);
+    Rows points = cloud_.around(middle, 24, effort_.neighbours + 6);
+    for (const auto& row : tile.rowwise())
+      std::ranges::copy(cloud_.nearest(place(row), effort_.neighbours), std::back_inserter(points));
+    std::ranges::sort(points);
+    points.erase(std::ranges::unique(points).begin(), points.end());
+    return points;
+  }
+
   Predictions predict_nodes(std::span<const Member> members) const {
     const int count = cloud_.size() <= most_taken_whole
                           ? 256
-                          : std::clamp(24 * (lattice_.size() / cloud_.size()), 64, 256);
+                          : std::clamp(24 * (lattice_.size() / cloud_.size()), 48, 256);
     const std::vector<Rows> tiles = lattice_.tiles(count);
     Predictions found(lattice_.size());
     in_parallel(tiles.size(), [&](std::size_t turn) {
       const Rows& nodes = tiles[turn];
       const Sites wanted = sites_of(nodes);
-      const Eigen::RowVector3d middle = wanted.positions.colwise().mean();
       found.means(nodes, Eigen::all) = trends(wanted);
-      const int near = cloud_.size() <= most_taken_whole ? cloud_.size() : 64;
-      krige(members, cloud_.around({middle[0], middle[1], middle[2]}, near, 16), normalised(wanted),
-            nodes, found);
+      krige(members, points_for(wanted.positions), normalised(wanted), nodes, found);
     });
     return found;
   }
