@@ -190,6 +190,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Meshes in, and results back on them](meshes.md)
 - [A heart from a segmentation](hearts.md)
 - [The median beat of an exported ECG](median-beats.md)
+- [Exchanged electrodes](exchanged-electrodes.md)
 - [Doubts of cardiac jobs](doubts.md)
 - [The time that `check` estimates](estimates.md)
 - [A report that a cardiologist reads](report.md)

@@ -80,3 +80,36 @@ Three level-topped shapes are refused at cycles of 320 to 480 ms, and are right 
 
 Lead I against V6 can't show exchanged arms alone, since they are opposite in many paced beats. With the P wave as well, 20 of 52 exchanges are found. The smallest of I, II and III is at least 0.17 of the largest in the real records, and the limit for a leg's electrode is 0.04.
 None of the 52 is refused in twelve leads. Two bedside records of few leads now need an option.
+
+## Spikes by a model, and onsets by the course between beats
+`bench/ecg_strips.py` plants faults in random strips, behind 16 forms of filter from 35 to 250 Hz. Its hearts are simulated fronts, or the real beats of LUDB (Kalyakulina and others, 2020). The limits were chosen on seeds under 400 and LUDB's even records. The table is of seeds from 10,000 and the odd records, with 400 faulty and 400 sound strips of each kind. The exchanged electrodes have [their own entry](exchanged-electrodes.md).
+
+| of 400 | spikes, before | now | first waves, before | now |
+|---|---|---|---|---|
+| faulty: right, at most after `--paced` | 322 | 371 | 82 | 231 |
+| faulty: refused, or asked for `--onset` | 29 | 15 | 175 | 147 |
+| faulty: a wrong onset | 22 | 9 | 134 | 13 |
+| faulty: over 10% off | 27 | 5 | 9 | 9 |
+| sound: asked for an option | 15 | 19 | 33 | 22 |
+| sound: wrong | 1 | 1 | 3 | 2 |
+
+Of 250 real records, four were refused before, and five are now. One of those five used to lose a real notch as a spike, with no word. All ten paced ones now give a beat; in one, whose recorder holds a level for 25 ms, about 7% of that stays. The onsets lie a median of 12 ms after the cardiologists' second earliest lead, as before.
+
+**Parting spike and heart.** These are 144 medians whose spikes were all found.
+
+| try | mean error | over 10% off |
+|---|---|---|
+| a filter's response and a bridge, as before | 6.8% | 19 |
+| an impulse with a tail, under a Gaussian process for the heart | 2.1% | 5 |
+| with windowed sincs among the forms | 1.8% | 4 |
+| a first guess from a plain fit to the bends | 2.1% | 7 |
+| the bridge as first guess, and a free blur: chosen | 2.0% | 5, of which 4 are refused |
+
+The process's widths hardly matter: halving them gave 2.0 to 2.1%. Without the blur, a digital filter at 500 Hz passed for a tail, and left a bump that moved the onset. The fit's own doubt misses a tail under a steep complex, since the guess of the heart takes it up; so two fifths of such a tail count as doubt. The bench's filters are of the families that the model has.
+
+**Finding spikes.** Ringing and tails spoil a spike's contrast. But a spike's model leaves under 3.5% of its bends, and over 14% of a real complex's in twelve leads. That test comes first now. Most of the wrong onsets that are left lie at the foot of a spike of a tenth of the complex, behind 35 or 40 Hz, which is just like a Q wave.
+
+**Onsets.** The old rules knew rest only as the median of a slow beat. Now a level is doubted if the leads have not been there since the last complex, or came to it from a long pause. A wave of over 0.3 mV that starts from rest after a T wave is the complex's own. A lower one may be the atria's, so the onset is asked for.
+- **Wrong guess: that the ST segment gives the level of rest.** Alone, that asked about 27 of 144 real records, whose atria shift the PR and ST segments alike.
+- **Wrong guess: that any removed pulse is a stimulus.** Noise in a real flutter then put the onset 98 ms early.
+- The first waves that are still cut off mostly begin before the last T wave has ended. The leads then never rest, and a T wave with a longer fall gives the same strip.

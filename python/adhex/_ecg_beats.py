@@ -11,8 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import interpolate, ndimage, signal
 
-from ._ecg_onset import LEVEL_MS, onset_in
-from ._ecg_spikes import Spike, spikes_in
+from ._ecg_onset import LEVEL_MS, onset_in, paced_onset
+from ._ecg_spikes import Spike, heart_in
 from ._errors import BadInputError
 from ._result import Array
 
@@ -54,7 +54,7 @@ class MedianBeat:
     scatter: float
     """In mV: the root mean square of a typical complex's difference from it."""
     had_spikes: bool
-    """Whether large, blunt ones were bridged."""
+    """Whether large ones were removed."""
 
 
 @dataclass(frozen=True)
@@ -104,12 +104,26 @@ class _Complexes:
             np.nanmedian(np.where(is_own[:, : at.shape[1], None], samples, np.nan), 0)
         )
 
+    def cleaned(
+        self, leads: Array, sharp: Array, whole: Array, heart: Array, spikes: list[Spike]
+    ) -> tuple[Array, Array]:
+        """The leads and their sharp spikes, once the beats' median is `heart` and not `whole`."""
+        leads, sharp = leads.copy(), sharp.copy()
+        for start in self.beats - _EARLIEST_MS:
+            own = slice(max(start, 0), min(start + len(heart), len(leads)))
+            rows = np.arange(own.start, own.stop) - start
+            # A spike differs from beat to beat, so a beat's difference from the median is bridged.
+            is_sound = ~np.isin(rows, np.concatenate([spike.times for spike in spikes]))
+            difference = leads[own] + sharp[own] - whole[rows]
+            leads[own], sharp[own] = heart[rows] + _bridged(rows, difference, is_sound[:, None]), 0
+        return leads, sharp
+
 
 def median_beat(values: Array, rate: float, hints: Hints) -> MedianBeat:
     """Of the beats that the hints name, or else of the commonest shape."""
     if len(values) / rate < (_BEFORE_MS + _REFRACTORY_MS) / RATE_HZ:
         raise BadInputError("it is too short to hold a beat with its baseline")
-    leads, is_gap = _by_milliseconds(values, rate)
+    leads, sharp, is_gap = _by_milliseconds(values, rate)
     leads, removed, stimuli = _without_mains(leads), list[Spike](), list[int]()
     # A large spike may pass for a complex, or part alike ones. So they are found anew without it.
     for passes_left in reversed(range(_MOST_PASSES)):
@@ -117,13 +131,14 @@ def median_beat(values: Array, rate: float, hints: Hints) -> MedianBeat:
         rough = chosen.median(_filtered(leads, 0.5, "highpass"))
         if not passes_left or hints.is_paced is False:
             break
-        if not (spikes := spikes_in(rough, _EARLIEST_MS, removed, bool(hints.is_paced))):
+        whole = chosen.median(_filtered(leads + sharp, 0.5, "highpass"))
+        heart, spikes = heart_in(whole, _EARLIEST_MS, removed, bool(hints.is_paced))
+        if not spikes:
             break
         removed += spikes
-        for spike in spikes:
-            spike.remove(rough, leads, chosen.beats - _EARLIEST_MS)
-        if tops := [spike.top for spike in spikes if spike.is_leading and spike.is_large]:
-            stimuli = stimuli or np.add.outer(chosen.beats - _EARLIEST_MS, tops).ravel().tolist()
+        leads, sharp = chosen.cleaned(leads, sharp, whole, heart, spikes)
+        tops = [spike.top for spike in spikes if spike.is_clear]
+        stimuli = stimuli or np.add.outer(chosen.beats - _EARLIEST_MS, tops).ravel().tolist()
     found, beats, median = chosen.found, chosen.beats, chosen.median
     onset = _onset_of(rough, chosen, hints, stimuli)
     leads = leads - _baseline(leads, beats + onset)
@@ -150,21 +165,25 @@ def _filtered(
     return np.asarray(signal.sosfiltfilt(sections, leads, axis=0, padlen=min(len(leads) - 1, 1000)))
 
 
-def _by_milliseconds(values: Array, rate: float) -> tuple[Array, NDArray[np.bool_]]:
-    """With straight lines across the gaps and a pacemaker's spikes; and where the gaps are."""
+def _bridged(times: Array | _Times, values: Array, is_sound: NDArray[np.bool_]) -> Array:
+    pairs = zip(values.T, np.broadcast_to(is_sound, values.shape).T, strict=True)
+    return np.transpose([np.interp(times, times[known], lead[known]) for lead, known in pairs])
+
+
+def _by_milliseconds(values: Array, rate: float) -> tuple[Array, Array, NDArray[np.bool_]]:
+    """The leads with gaps and sharp spikes bridged, those spikes, and where the gaps are."""
     times, is_known = np.arange(len(values)) * RATE_HZ / rate, np.isfinite(values)
     is_sound = is_known & ~_sharp_spikes_in(values, rate)[:, None]
-    bridged = np.transpose(
-        [
-            np.interp(times, times[known], lead[known])
-            for lead, known in zip(values.T, is_sound.T, strict=True)
-        ]
-    )
-    if rate > 1.01 * RATE_HZ:
-        bridged = _filtered(bridged, 0.4 * RATE_HZ, "lowpass", rate)
+    bridged = _bridged(times, values, is_sound)
     wanted = np.arange(int(times[-1] + 1e-6) + 1)
+
+    def resampled(rows: Array, degree: int) -> Array:
+        if rate > 1.01 * RATE_HZ:
+            rows = _filtered(rows, 0.4 * RATE_HZ, "lowpass", rate)
+        return np.asarray(interpolate.make_interp_spline(times, rows, degree)(wanted))
+
     is_gap = np.interp(wanted, times, ~is_known.all(axis=1)) > 0
-    return interpolate.make_interp_spline(times, bridged)(wanted), is_gap
+    return resampled(bridged, 3), resampled(np.where(is_known, values - bridged, 0), 1), is_gap
 
 
 def _sharp_spikes_in(values: Array, rate: float) -> NDArray[np.bool_]:
@@ -256,15 +275,18 @@ def _onset_of(beat: Array, chosen: _Complexes, hints: Hints, stimuli: list[int])
         if not len(onsets := onsets[(onsets < 0) & (onsets >= -_EARLIEST_MS)]):
             raise BadInputError(f"no complex is steep within {_EARLIEST_MS} ms after --onset")
         return int(onsets[0])
-    if (onset := onset_in(beat, _EARLIEST_MS, chosen.cycle())) is None:
+    onset = onset_in(beat, _EARLIEST_MS, chosen.cycle())
+    times = np.subtract.outer(stimuli, middles - _EARLIEST_MS).ravel()
+    lags = times - (_EARLIEST_MS - _USUAL_MIDDLE_MS if onset is None else onset)
+    times = np.sort(times[(lags > _STIMULUS_MS[0]) & (lags < _STIMULUS_MS[1]) & (times > 0)])
+    if len(times) > len(middles) // 2:
+        onset = paced_onset(beat, onset, int(times[len(middles) // 2]))
+    if onset is None:
         raise BadInputError(
             "the leads do not rest before a complex, so its onset can't be told from the wave "
             "before it; give the time at which one complex begins, as --onset SECONDS"
         )
-    # What is left of a spike may look like the complex, which can't begin before its stimulus.
-    lags = np.subtract.outer(stimuli, middles + onset - _EARLIEST_MS).ravel()
-    lags = lags[(lags > _STIMULUS_MS[0]) & (lags < _STIMULUS_MS[1])]
-    return onset - _EARLIEST_MS + (max(int(lags.min()), 0) if len(lags) else 0)
+    return onset - _EARLIEST_MS
 
 
 def _baseline(leads: Array, onsets: _Times) -> Array:

@@ -1,45 +1,63 @@
 """Electrodes that were exchanged on the patient, as far as a beat's own leads show it.
 
-Such leads keep their sums. The limits here are far beyond what abnormal hearts give, so many
-exchanges pass: see journal/median-beats.md.
+Such leads keep their sums. But eight leads of one heart have few degrees of freedom, so a fault
+shows as a course through the leads that real hearts seldom take, and that is a usual one once the
+fault is undone. The figures are in journal/exchanged-electrodes.md.
 """
 
-from collections.abc import Iterator
 from itertools import combinations
 
 import numpy as np
+from scipy import signal
 
 from ._ecg_beats import MedianBeat
 from ._ecg_leads import LIMB_LEADS
 from ._errors import BadInputError
 from ._result import Array
 
-_COMPARED_MS = 400
 _CHEST = [f"V{number}" for number in range(1, 7)]
-_SURELY_SMOOTHER, _PERHAPS_SMOOTHER = 6, 2.5
-_NEIGHBOURS_SUM = 1.7  # Times the lead between them, since they lie about 30 degrees to its sides.
+EIGHT = ["I", "II", *_CHEST]
+# The Cholesky factor of the covariance of these leads' slopes, as bench/ecg_electrodes.py gives it
+# for 100 records of LUDB (Kalyakulina and others, 2020).
+_USUAL = (
+    np.array(
+        [
+            [222, 0, 0, 0, 0, 0, 0, 0],
+            [176, 183, 0, 0, 0, 0, 0, 0],
+            [-146, -89, 184, 0, 0, 0, 0, 0],
+            [16, -132, 305, 157, 0, 0, 0, 0],
+            [210, 7, 275, 161, 171, 0, 0, 0],
+            [366, 146, 135, 113, 156, 143, 0, 0],
+            [356, 150, 43, 44, 77, 117, 79, 0],
+            [279, 125, -14, 4, 24, 57, 65, 43],
+        ]
+    )
+    / 1000
+)
+_COMPARED_MS = 400
+_FEWEST_LEADS = 6
+_SURELY_BETTER, _PERHAPS_BETTER = 1.28, 1.1  # Times as odd as the mended leads.
+_ODDEST_HEART = 7  # Against the slopes' own length. Usual hearts have 3.
 _BETWEEN_LEGS = 0.04  # Of the largest limb lead.
-_P_WAVE_MS = slice(-220, -20)
-_P_WAVE_MV = (0.04, 0.3)
-_LEAST_CYCLE_SECONDS = 0.6  # In a faster rhythm, the last T wave may pass for a P wave.
-_OPPOSITE = -0.7  # A correlation.
 
 
 def check_electrodes(names: list[str], beat: MedianBeat) -> list[str]:
     """Refuses a sure exchange, and returns a note on a possible one."""
     leads = dict(zip(names, beat.values[:_COMPARED_MS].T, strict=True))
-    gain, fault = max(_chest_faults(leads), default=(0, ""))
-    sure = _leg_on_an_arm(leads) or _arms_exchanged(names, beat)
-    if sure := sure or (fault if gain > _SURELY_SMOOTHER else None):
+    if len(limbs := [name for name in LIMB_LEADS if name in leads]) >= 2:
+        sums = np.linalg.pinv([LIMB_LEADS[name] for name in limbs])
+        leads["I"], leads["II"] = sums @ [leads[name] for name in limbs]
+    gain, fault = _likeliest_fault(leads)
+    if sure := _leg_on_an_arm(leads) or (fault if gain > _SURELY_BETTER else None):
         raise BadInputError(f"{sure}; mend the record, or give --electrodes-checked if it is right")
-    return [f"check whether {fault}"] if gain > _PERHAPS_SMOOTHER else []
+    return [f"check whether {fault}"] if gain > _PERHAPS_BETTER else []
 
 
 def _leg_on_an_arm(leads: dict[str, Array]) -> str | None:
     """The two legs have almost one potential."""
-    if len(limbs := [name for name in LIMB_LEADS if name in leads]) < 2:
+    if not {"I", "II"} <= {*leads}:
         return None
-    one, two = np.linalg.pinv([LIMB_LEADS[name] for name in limbs]) @ [leads[n] for n in limbs]
+    one, two = leads["I"], leads["II"]
     sizes = {
         ("I", "both arms' electrodes are on the legs"): np.std(one),
         ("II", "the electrodes of the right arm and a leg are exchanged"): np.std(two),
@@ -50,42 +68,45 @@ def _leg_on_an_arm(leads: dict[str, Array]) -> str | None:
     return f"its lead {name} is flat, so {cause}" if is_flat else None
 
 
-def _arms_exchanged(names: list[str], beat: MedianBeat) -> str | None:
-    """I and V6 both look from the left. A paced complex may be opposite in them, but not the
-    P wave as well."""
-    cycles = np.diff(np.union1d(beat.onsets, beat.others))
-    if not {"I", "V6"} <= {*names} or not len(cycles) or np.median(cycles) < _LEAST_CYCLE_SECONDS:
-        return None
-    both = [names.index("I"), names.index("V6")]
-    atria, ventricles = beat.before[_P_WAVE_MS, both], beat.values[:_COMPARED_MS, both]
-    if not len(atria) or not all(_P_WAVE_MV[0] < mv < _P_WAVE_MV[1] for mv in np.ptp(atria, 0)):
-        return None
-    is_inverted = atria[:, 0].mean() < np.median(atria[:, 0])  # The median is its baseline.
-    if is_inverted and all(np.corrcoef(one.T).min() < _OPPOSITE for one in (atria, ventricles)):
-        return "its lead I is V6 upside down, so the two arms' electrodes are exchanged"
-    return None
+def faults() -> dict[str, Array]:
+    """What each single fault does to the eight leads. Doing it again undoes it."""
+    names = ["the right arm", "the left arm", "the left leg", *_CHEST]
+    to_leads = np.c_[[[-1, 1, 0], [-1, 0, 1], *[[-1 / 3] * 3] * 6], np.eye(8)[:, 2:]]
+    found = {}
+    for first, second in combinations(range(len(names)), 2):
+        order = np.arange(len(names))
+        order[[first, second]] = second, first
+        pair = (
+            "the two arms' electrodes"
+            if second == 1
+            else f"the electrodes of {names[first]} and {names[second]}"
+        )
+        found[f"{pair} are exchanged"] = to_leads[:, order] @ np.linalg.pinv(to_leads)
+    for name in _CHEST:
+        found[f"its lead {name} is inverted"] = np.diag(np.where(np.isin(EIGHT, name), -1.0, 1))
+    return found
 
 
-def _chest_faults(leads: dict[str, Array]) -> Iterator[tuple[float, str]]:
-    """Each single fault, and how much more smoothly the leads would change without it."""
-    if not {*_CHEST} <= {*leads}:
-        return
-    chest = np.array([leads[name] for name in _CHEST])
-    roughness = _roughness(chest)
-    for number, name in list(enumerate(_CHEST))[1:]:  # A bundle's block may invert V1 alone.
-        signs = np.where(np.arange(len(chest)) == number, -1, 1)[:, None]
-        yield roughness / _roughness(signs * chest), f"its lead {name} is inverted"
-    for first, second in combinations(range(len(chest)), 2):
-        mended = chest.copy()
-        mended[[first, second]] = chest[[second, first]]
-        names = f"{_CHEST[first]} and {_CHEST[second]}"
-        yield roughness / _roughness(mended), f"its leads {names} are exchanged"
+def slopes_of(rows: Array) -> Array:
+    return np.asarray(signal.savgol_filter(rows[:_COMPARED_MS], 15, 2, deriv=1, axis=0))
 
 
-def _roughness(chest: Array) -> float:
-    """Each lead's misfit between its neighbours, times the angle by which their shapes turn."""
-    misfit = np.linalg.norm(chest[2:] + chest[:-2] - _NEIGHBOURS_SUM * chest[1:-1])
-    shapes = chest / (np.linalg.norm(chest, axis=1, keepdims=True) + 1e-12)
-    return float(
-        misfit * np.arccos((shapes[1:] * shapes[:-1]).sum(axis=1).clip(-1, 1)).sum() + 1e-12
-    )
+def _likeliest_fault(leads: dict[str, Array]) -> tuple[float, str]:
+    """With the factor by which the leads are odder than they would be without it."""
+    has = np.isin(EIGHT, [*leads])
+    if has.sum() < _FEWEST_LEADS:
+        return 0, ""
+    slopes = slopes_of(np.transpose([leads[name] for name in EIGHT if name in leads]))
+    whitening = np.linalg.inv(np.linalg.cholesky(_USUAL[has] @ _USUAL[has].T))
+
+    def oddness(mending: Array) -> float:
+        return float(np.linalg.norm(slopes @ mending.T @ whitening.T, axis=1).sum())
+
+    mended = [
+        (oddness(matrix[has][:, has]), fault)
+        for fault, matrix in faults().items()
+        if np.allclose(matrix[has][:, ~has], 0)
+    ]
+    least, fault = min(mended)
+    is_a_hearts = least < _ODDEST_HEART * np.linalg.norm(slopes, axis=1).sum()
+    return (oddness(np.eye(has.sum())) / least, fault) if is_a_hearts else (0, "")

@@ -24,7 +24,7 @@ _HIGHEST_P_MV = 0.3
 _SHORTEST_T_MS, _LONGEST_ST_MS = 70, 130  # From the end of a complex.
 _STILL, _STILL_MS = 0.12, [True] * 25
 _MOSTLY_AT_REST_MS = 450  # Between two complexes.
-_MOST_DETOUR = 1.6
+_MOST_PR_LEVEL = 0.8  # Of a P wave's height.
 _NEAR_REST, _NEW_LEVEL = 0.4, 0.55  # Of a first wave's height.
 
 
@@ -44,15 +44,28 @@ def onset_in(beat: Array, middle: int, cycle: int) -> int | None:
 
     smooth, top = ndimage.gaussian_filter1d(beat, _SMOOTHING_MS, axis=0), onset - _SMOOTHING_MS
     between = np.vstack([smooth[end:cycle], smooth[max(end - cycle, 0) : top]])
+    longest = max(between, smooth[end:], key=len)  # A pause follows an ectopic beat.
+    rest = np.median(longest, axis=0) if len(longest) > _MOSTLY_AT_REST_MS else None
     size = np.linalg.norm(beat[onset:last] - beat[onset], axis=1).max()
-    if (length := _first_wave_in(between, size)) == 0:
+    if (length := _first_wave_in(between, rest, size)) == 0:
         return onset
     return None if length is None or top - length < -LEVEL_MS[0] else top - length
 
 
-def _first_wave_in(between: Array, size: float) -> int | None:
+def paced_onset(beat: Array, onset: int | None, stimulus: int) -> int | None:
+    """A stimulus settles what the beat leaves open. Before it, a faint wave is what is left of its
+    spike, and a clear one the heart's own, as in a fusion beat. After it, any wave is paced."""
+    first, last = sorted([stimulus, max(stimulus + LEVEL_MS[0], 0) if onset is None else onset])
+    swings = np.linalg.norm(beat[first:] - beat[first], axis=1)
+    if swings[: last - first + 1].max() < _LEAST_FIRST_WAVE * swings.max():
+        return last
+    return None if onset is None else first
+
+
+def _first_wave_in(between: Array, rest: Array | None, size: float) -> int | None:
     """The ms of the next complex's own wave at the end of the rows between two complexes' steep
-    parts. None if that may as well be an atrial wave, or the fall of a raised ST segment."""
+    parts. None if that may as well be an atrial wave, or the fall of a raised ST segment.
+    Only a slow rhythm shows its level of `rest`."""
     if len(between) <= _SHORTEST_T_MS:
         return None
 
@@ -61,8 +74,7 @@ def _first_wave_in(between: Array, size: float) -> int | None:
 
     speeds, ms = np.linalg.norm(np.gradient(between, axis=0), axis=1), np.arange(len(between))
     paces = speeds / np.maximum.accumulate(speeds[::-1] + 1e-12)[::-1]
-    rises, is_slow = distances(between[-1]), len(between) > _MOSTLY_AT_REST_MS
-    from_rest = distances(np.median(between, axis=0) if is_slow else between[0])
+    rises, from_rest = distances(between[-1]), distances(between[0] if rest is None else rest)
     is_foot = (paces < _STEEP) & (rises > _LEAST_FIRST_WAVE * size)
     is_foot &= ms >= max(len(between) - _LONGEST_FIRST_WAVE_MS, _SHORTEST_T_MS)
     if not is_foot.any():
@@ -72,16 +84,18 @@ def _first_wave_in(between: Array, size: float) -> int | None:
     feet = np.flatnonzero(is_still if is_still.any() else is_foot)
     foot = feet[from_rest[feet].argmin()]
     is_ventricular = abs(between[-1] - between[foot]).max() > _HIGHEST_P_MV
-    if not is_ventricular and speeds[foot:].sum() > _MOST_DETOUR * rises[foot]:
+    from_foot = distances(between[foot])
+    # The atria's recovery shifts the PR and ST segments alike.
+    comes_back = rises[foot] < _MOST_PR_LEVEL * from_foot[foot:].max()
+    if not is_ventricular and (comes_back or rises[0] < _NEW_LEVEL * rises[foot]):
         return 0
     starts_at_rest = from_rest[foot] < _NEAR_REST * from_rest[-1]
     is_new_level = rises[:foot].min() > _NEW_LEVEL * rises[foot]
     has_left_rest = from_rest[-1] > _LEAST_FIRST_WAVE * size and (starts_at_rest or is_new_level)
     if not (has_left_rest or is_still[foot]):
         return 0
-    from_foot = distances(between[foot])
     t_wave = np.minimum(from_rest, from_foot)[:foot].max()
-    has_had_t_wave = is_slow or t_wave > max(_LEAST_T_WAVE * size, from_rest[foot])
+    has_had_t_wave = rest is not None or t_wave > max(_LEAST_T_WAVE * size, from_rest[foot])
     if not (is_ventricular and starts_at_rest and has_had_t_wave):
         return None
     return len(between) - int(ms[(paces < _STEEP) & (from_foot < rises[foot] / 2)][-1])

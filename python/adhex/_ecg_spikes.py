@@ -1,18 +1,19 @@
 """A pacemaker's spikes, once a recorder's filter has made them as wide as a small wave.
 
 Such a spike has one course in all leads, is over within a few hundredths of a second, and is far
-steeper than what lies on either side of it. A heart's narrow waves lie between steep slopes.
+steeper than what lies on either side of it. A heart's narrow waves lie between steep slopes. A
+spike that rings, or has a tail, is told by its likeness to a filter's response instead.
 Here a sample is a millisecond.
 """
 
 from dataclasses import dataclass, replace
-from functools import cache
 from itertools import product
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage, signal
 
+from ._ecg_separation import unlikeness, without_spikes
 from ._errors import BadInputError
 from ._result import Array
 
@@ -27,11 +28,12 @@ _FLANK_MS = 7
 _BEFORE_MS, _AFTER_MS = (3, 5, 7, 10, 14, 19), (3, 5, 7, 10, 14, 19, 25)  # Its top.
 _REACH_MS = max(_AFTER_MS) + _FLANK_MS
 _WIDEST_MS = 16  # At half its height.
+_WIDEST_RESPONSE_MS, _WIDEST_IN_FEW_LEADS_MS = 21, 18  # Of a pulse that is told by its likeness.
 _CREST_MS = 3
-_RINGING_MS = 40
-_FINE = 4  # Samples of a filter's response in a ms.
-_MOST_TAIL = 0.03  # Of the complex. Such a tail changes the beat by about a tenth.
-_TAIL_CONTRAST = 4  # Of a step along a spike's direction, against that across it.
+_MOST_LOOKS = 4
+# A spike's shape leaves over 0.14 of most complexes' bends, but only 0.03 of a lone R wave's.
+_MOST_UNLIKE, _MOST_UNLIKE_FOR_AN_R_WAVE = 0.07, 0.025
+_MOST_DOUBT = 0.07  # Of the complex.
 _RESTING_MS, _COMPLEX_MS = 40, (25, 130)  # Before its start, and after its end.
 
 
@@ -43,62 +45,48 @@ class Spike:
     direction: Array
     """Its share in each lead, as a unit vector."""
     contrast: float
-    """Its slopes, against the change of slope in its flanks."""
-    is_large: bool
+    """Its slopes, against the change of slope in its flanks; 0 if it was told by its likeness."""
+    height: float
+    """Against the beat's."""
     width: int
     """At half its height."""
     is_leading: bool = False
     """Whether a complex begins just after it."""
 
-    def remove(self, beat: Array, leads: Array, starts: NDArray[np.int64]) -> None:
-        """From each of the beats that begin at `starts`, in place. The filter's ringing is
-        subtracted, and the rest is bridged. Only the spike's direction changes, so most of a
-        complex beneath it is kept."""
-        over_bridge, response = _over_bridge(len(self.times)), self._response(beat)
-        core = over_bridge @ response[_RINGING_MS:-_RINGING_MS]
-        for start in starts + self.times[0] - _RINGING_MS:
-            if 0 <= start <= len(leads) - len(response):
-                piece = leads[start : start + len(response)]
-                excess = over_bridge @ piece[_RINGING_MS:-_RINGING_MS] @ self.direction
-                size = excess @ core / (core @ core)
-                course = size * response + np.pad(excess - size * core, _RINGING_MS)
-                piece -= np.outer(course, self.direction)
+    @property
+    def is_large(self) -> bool:
+        return self.height > _LARGE_HEIGHT
 
-    def has_tail(self, beat: Array) -> bool:
-        """Whether it leaves the leads shifted in its own direction, as a complex would not."""
-        without = np.pad(beat, [(_RINGING_MS, _RINGING_MS), (0, 0)])
-        self.remove(beat, without, np.array([_RINGING_MS]))
-        times = self.times + _RINGING_MS
-        after = without[times[-_FLANK_MS] : -_RINGING_MS] - without[times[:_FLANK_MS]].mean(axis=0)
-        step = after[:_FLANK_MS].mean(axis=0)
-        along = step @ self.direction
-        across = np.linalg.norm(step - along * self.direction)
-        size = np.linalg.norm(after, axis=1).max()
-        return bool(abs(along) > max(_MOST_TAIL * size, _TAIL_CONTRAST * across))
+    @property
+    def is_clear(self) -> bool:
+        """Whether it is no mere noise."""
+        return self.is_large or self.is_leading or self.contrast > _CLEAR_IN_FEW_LEADS
 
-    def _response(self, beat: Array) -> Array:
-        """Of the low-pass filter that suits it best, over its times and the ringing round them."""
-        length, responses = len(self.times), _responses()
-        tops = _FINE * (_RINGING_MS + _FLANK_MS) + np.arange(_FINE * (length - 2 * _FLANK_MS))
-        at = _FINE * np.arange(length + 2 * _RINGING_MS) - tops[:, None] + responses.shape[1] // 2
-        smooth = np.linalg.qr(np.vander(np.linspace(-1, 1, length), 4))[0]
-        cores = responses[:, at[:, _RINGING_MS:-_RINGING_MS]]
-        cores -= cores @ smooth @ smooth.T
-        matches = cores @ (beat[self.times] @ self.direction) / np.linalg.norm(cores, axis=2)
-        best, top = np.unravel_index(matches.argmax(), matches.shape)
-        return np.asarray(responses[best, at[top]])
+    def is_among(self, others: list["Spike"]) -> bool:
+        return any(abs(self.top - other.top) <= other.width for other in others)
 
 
-@cache
-def _responses() -> Array:
-    """Those of Butterworth's filters, run one way or both, with their tops in the middle."""
-    impulse = signal.unit_impulse(_FINE * 4 * (_RINGING_MS + _REACH_MS), "mid")
-    responses = [
-        run(signal.butter(order, hz, fs=_FINE * 1000, output="sos"), impulse)
-        for order, hz in product((1, 2, 3, 4), np.geomspace(25, 250, 40))
-        for run in (signal.sosfilt, signal.sosfiltfilt)
-    ]
-    return np.array([np.roll(one, len(one) // 2 - one.argmax()) for one in responses])
+def heart_in(
+    beat: Array, middle: int, earlier: list[Spike], is_paced: bool
+) -> tuple[Array, list[Spike]]:
+    """A median beat without its spikes, and those spikes. The `earlier` ones are gone already."""
+    heart, spikes, doubt = beat, list[Spike](), 0.0
+    for _ in range(_MOST_LOOKS):  # One spike's ringing may hide another.
+        found = _spikes_in(heart, middle, earlier + spikes, is_paced)
+        if not (new := [one for one in found if not one.is_among(spikes)]):
+            break
+        spikes, heart = spikes + new, heart.copy()
+        for spike in new:
+            excess = _over_bridge(len(spike.times)) @ heart[spike.times] @ spike.direction
+            heart[spike.times] -= np.outer(excess, spike.direction)
+        width = max(spikes, key=lambda spike: spike.height).width
+        heart, doubt = without_spikes(beat, heart, [spike.top for spike in spikes], width)
+    if doubt > _MOST_DOUBT:
+        raise BadInputError(
+            "its pacemaker's spikes can't be told from the complex; record it with more leads, "
+            "less filtering or bipolar pacing, or give --paced no if it has no pacemaker"
+        )
+    return heart, spikes
 
 
 def _over_bridge(length: int) -> Array:
@@ -111,17 +99,21 @@ def _over_bridge(length: int) -> Array:
     return excess
 
 
-def spikes_in(beat: Array, middle: int, earlier: list[Spike], is_paced: bool) -> list[Spike]:
+def _spikes_in(beat: Array, middle: int, earlier: list[Spike], is_paced: bool) -> list[Spike]:
     """Of a median beat, from which the `earlier` ones were removed. Refuses a large pulse that may
     be a spike or a wave, unless the beat is known to be paced."""
+    if (sharpest := _sharpest_in(beat)) and _has_a_spikes_shape(beat, sharpest, earlier):
+        return [sharpest]
     has_many, pulses = beat.shape[1] >= _MANY_LEADS, _pulses_in(beat)
     least = _CLEAR_CONTRAST if has_many else _CLEAR_IN_FEW_LEADS
 
     def is_sure(pulse: Spike) -> bool:
         is_outside = abs(pulse.top - middle) > _OUTSIDE_MS
-        is_too_narrow = pulse.width < _NARROWEST_WAVE_MS and (has_many or not pulse.is_large)
+        is_no_notch = not pulse.is_large or (has_many and pulse.contrast > _CLEAR_IN_FEW_LEADS)
+        is_too_narrow = pulse.width < _NARROWEST_WAVE_MS and is_no_notch
         is_no_wave = is_too_narrow or (has_many and pulse.contrast > _CONTRAST_OF_NO_WAVE)
-        return pulse.contrast > least and (pulse.is_leading or is_outside or is_no_wave)
+        is_apart = pulse.is_leading or is_outside or is_no_wave
+        return pulse.contrast > least and pulse.is_clear and is_apart
 
     spikes = [pulse for pulse in pulses if is_sure(pulse)]
     # One filter gives all spikes one width, so a second chamber's can be told within the complex.
@@ -139,12 +131,36 @@ def spikes_in(beat: Array, middle: int, earlier: list[Spike], is_paced: bool) ->
                 )
             if pulse.width <= widest or not widths:
                 spikes.append(pulse)
-    if has_many and any(one.is_large and one.is_leading and one.has_tail(beat) for one in spikes):
-        raise BadInputError(
-            "a slow tail follows its pacemaker's spikes, and can't be told from the complex; "
-            "record it with bipolar pacing, or with a lower output"
-        )
     return spikes
+
+
+def _sharpest_in(beat: Array) -> Spike | None:
+    """The pulse with the sharpest top, whatever its flanks are, if it is narrow and large."""
+    crests = beat - ndimage.gaussian_filter1d(beat, _CREST_MS, 0)
+    top = _REACH_MS + int(np.linalg.norm(crests[_REACH_MS:-_REACH_MS], axis=1).argmax())
+    direction = crests[top] / np.linalg.norm(crests[top])
+    course = beat[top - _REACH_MS : top + _REACH_MS] @ direction
+    widest = _WIDEST_RESPONSE_MS if beat.shape[1] >= _MANY_LEADS else _WIDEST_IN_FEW_LEADS_MS
+    peaks, found = signal.find_peaks(course, width=(0.6, widest))
+    if not len(near := np.flatnonzero(abs(peaks - _REACH_MS) <= _CREST_MS)):
+        return None
+    width, height = round(found["widths"][near[0]]), found["prominences"][near[0]] / _size_of(beat)
+    times = top + np.arange(-width - _FLANK_MS - 2, width + _FLANK_MS + 3)
+    pulse = Spike(times, top, direction, 0, height, width)
+    return pulse if pulse.is_large else None
+
+
+def _has_a_spikes_shape(beat: Array, pulse: Spike, earlier: list[Spike]) -> bool:
+    if pulse.is_among(earlier):
+        return False
+    has_a_twin = any(one.is_large and one.width + 2 >= pulse.width for one in earlier)
+    may_be_r_wave = beat.shape[1] < _MANY_LEADS or pulse.width >= _NARROWEST_R_MS
+    most = _MOST_UNLIKE_FOR_AN_R_WAVE if may_be_r_wave and not has_a_twin else _MOST_UNLIKE
+    return pulse.width < _NARROWEST_WAVE_MS / 2 or unlikeness(beat, pulse.top, pulse.width) < most
+
+
+def _size_of(beat: Array) -> float:
+    return float(np.linalg.norm(beat - np.median(beat, axis=0), axis=1).max())
 
 
 def _leads_a_complex(beat: Array, times: NDArray[np.int64]) -> bool:
@@ -158,7 +174,7 @@ def _leads_a_complex(beat: Array, times: NDArray[np.int64]) -> bool:
 
 def _pulses_in(leads: Array) -> list[Spike]:
     """All that may be spikes. Of those that overlap, it keeps the clearest."""
-    size = np.linalg.norm(leads - np.median(leads, axis=0), axis=1).max()
+    size = _size_of(leads)
     least_height = _LEAST_HEIGHT * size
     crests = np.linalg.norm(leads - ndimage.gaussian_filter1d(leads, _CREST_MS, 0), axis=1)
     tops = signal.find_peaks(crests, least_height / 8)[0]
@@ -181,7 +197,7 @@ def _pulses_in(leads: Array) -> list[Spike]:
         is_narrow = widths <= _WIDEST_MS
         is_top = 1.2 * heights > abs(courses).max(axis=1)
         chosen = is_narrow & is_top & (heights > least_height) & (contrasts > _LEAST_CONTRAST)
-        fields = times, tops, directions, contrasts, heights > _LARGE_HEIGHT * size, widths
+        fields = times, tops, directions, contrasts, heights / size, widths
         found += map(Spike, *(one[chosen] for one in fields))
     is_taken, apart = np.zeros(len(leads), bool), []
     for spike in sorted(found, key=lambda one: -one.contrast):

@@ -33,7 +33,7 @@ def _parser() -> argparse.ArgumentParser:
     # the complex or keeps a spike. Give it once you know the patient. See journal/median-beats.md.
     add("--paced", choices=["yes", "no"], help="whether a doubtful pulse is a pacemaker's spike")
     # Off, since exchanged electrodes give a wrong heart. Turn it on once someone has read the ECG
-    # and found it sound, as in dextrocardia. See journal/median-beats.md.
+    # and found it sound, as in dextrocardia. See journal/exchanged-electrodes.md.
     add("--electrodes-checked", action="store_true", help="take leads that look exchanged")
     window = f"the seconds to use; at most {LONGEST_SECONDS}"
     add("--window", type=finite, nargs=2, metavar=("FROM", "TO"), help=window)
@@ -55,7 +55,7 @@ def _write_beat(options: argparse.Namespace) -> None:
         is_paced = options.paced == "yes" if options.paced else None
         beat = median_beat(strip.values, strip.rate, Hints(like, onset, is_paced))
         notes = [] if options.electrodes_checked else check_electrodes(strip.names, beat)
-        notes += ["a pacemaker's spikes were bridged"] * beat.had_spikes
+        notes += ["a pacemaker's spikes were removed"] * beat.had_spikes
         if options.lead_in > len(beat.before):
             raise BadInputError(f"the lead-in can be at most {len(beat.before)} ms")
         values = np.vstack([beat.before[len(beat.before) - options.lead_in :], beat.values])

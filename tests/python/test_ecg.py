@@ -13,7 +13,7 @@ import wfdb
 from adhex._heart_rules import _ELECTRODES_MM
 from adhex.ecg import main
 from pydicom.dataset import Dataset, FileMetaDataset
-from scipy import signal
+from scipy import ndimage, signal
 
 EIGHT = ["I", "II", "V1", "V2", "V3", "V4", "V5", "V6"]
 TWELVE = ["I", "II", "III", "aVR", "aVL", "aVF", *EIGHT[2:]]
@@ -77,7 +77,10 @@ def compare(median, kind="N", ms=400):
     errors = {}
     for late in np.arange(-15, 15, 0.25):
         true = signal.sosfilt(LOW_PASS, beat(np.arange(-100, ms, 2) + late, kind), axis=0)[50:]
-        errors[late] = np.linalg.norm(median[EIGHT][:ms:2] - true) / np.linalg.norm(true)
+        true = pd.DataFrame(true, columns=EIGHT).filter(median.columns)
+        errors[late] = np.linalg.norm(median[true.columns][:ms:2] - true.values) / np.linalg.norm(
+            true
+        )
     return min(errors, key=errors.get), min(errors.values())
 
 
@@ -220,20 +223,39 @@ def test_a_pacemakers_spikes_are_no_part_of_the_beat(low_pass):
         assert (-10 if 10 in spikes else -3) < late < 12 and error < 0.05, spikes
 
 
-@pytest.mark.parametrize(("hz", "share", "ms"), [(40, 0.01, 60), (150, 0.05, 20)])
-def test_a_spike_with_a_slow_tail_is_refused(hz, share, ms, capsys):
+@pytest.mark.parametrize(
+    ("hz", "share", "ms", "early", "leads"),
+    [(40, 0.01, 60, 40, 8), (150, 0.05, 20, 40, 8), (40, 0.05, 20, 10, 8), (150, 0.05, 20, 30, 3)],
+)
+def test_a_spikes_slow_tail_is_no_part_of_the_beat(hz, share, ms, early, leads):
     table, onsets = strip("V" * 11)
-    spikes = with_spikes(0 * table, onsets, {40: 15}, hz)
+    spikes = with_spikes(0 * table, onsets, {early: 15}, hz)
     tails = share * signal.lfilter([0, 1], [1, -np.exp(-1000 / RATE / ms)], spikes, axis=0)
-    assert "a slow tail" in refusal(table + spikes - tails, capsys)
+    late, error = compare(of_table((table + spikes - tails).iloc[:, :leads]), "V")
+    assert -10 < late < 12 and error < 0.06
+
+
+def test_an_atrial_spike_that_rings_is_no_complex():
+    table, onsets = strip("V" * 11)
+    spikes = with_spikes(0 * table, onsets, {200: 30}, 240)
+    ringing = ndimage.convolve1d(spikes, signal.firwin(61, 35, fs=RATE), axis=0)
+    late, error = compare(of_table(table + ringing), "V")
+    assert 0 <= late < 12 and error < 0.05
+
+
+def test_spikes_that_hide_their_complex_are_refused(capsys):
+    table, onsets = strip("N" * 11)
+    hidden = with_spikes(table, onsets, {-25: 40, -60: 40}, 40)[["I", "II"]]
+    assert "can't be told from the complex" in refusal(hidden, capsys)
 
 
 def test_a_pulse_that_may_be_the_hearts_own_needs_an_option(capsys):
     table, onsets = strip("V" * 11)
-    fused = with_spikes(table, onsets, {-60: 4}, 40)
+    assert compare(of_table(with_spikes(table, onsets, {-60: 4}, 40)), "V")[1] < 0.05
+    fused = with_spikes(table, onsets, {-60: 1.5}, 40)
     assert "--paced yes or --paced no" in refusal(fused, capsys)
-    assert compare(of_table(fused, "--paced yes"), "V")[1] < 0.05
-    assert compare(of_table(fused, "--paced no"), "V")[1] > 0.08
+    assert compare(of_table(fused, "--paced yes"), "V")[1] < 0.03
+    assert compare(of_table(fused, "--paced no"), "V")[1] > 0.06
 
 
 def of_dipoles(seed, has_sinus_axis=False):
@@ -279,6 +301,11 @@ def test_exchanged_electrodes_are_named(capsys):
         (recorded(shape, 0, 9), "right arm and a leg"),
         (recorded(shape, 1, 9), "left arm and a leg"),
         (recorded(shape, 4, 7), "V2 and V5 are exchanged"),
+        (recorded(shape, 5, 6), "V3 and V4 are exchanged"),
+        (recorded(shape, 0, 2), "right arm and the left leg"),
+        (recorded(shape, 1, 4), "left arm and V2"),
+        (recorded(shape, 5, 6).drop(columns="V1"), "V3 and V4 are exchanged"),
+        (sound.assign(V1=-sound.V1), "V1 is inverted"),
         (sound.assign(V5=-sound.V5), "V5 is inverted"),
     ]:
         assert cause in refusal(table, capsys)
