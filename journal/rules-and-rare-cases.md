@@ -240,7 +240,6 @@ So a fit searches twice, for up to `iterations` each: first with a `signal_offse
 |---|---|
 | know the recording's time at the run's start | Give it as `signal_offset`. The fit searches once |
 | know that the recording was cut by eye | Give `"fit"`. The fit searches once |
-| record repolarisation times whose `offset` is fitted, and no activation times | The signals' offset is 0 unless you give it |
 
 Maps, `signals_0` and the sites' `start` stay on the run's clock. Add `signal_offset` to have them on the recording's. A job that continues the fit with the same recording takes its offset.
 Only as much of the recording counts as the run is long, so make the run as long as the lead-in and the beat together. The simulation is read between its samples by a cubic, and keeps its first and last values beyond its ends.
@@ -250,11 +249,11 @@ A fit that reaches a limit of under 12 iterations tries no other clock, filter o
 **A filter that the job does not state**
 
 Without `signal_filter`, a fit first searches with none. If any low-pass would then lower the misfit, it searches again with the best one at every step, and takes that fit if it is closer or has the lower loss. The verdict then gives the cutoff.
-One such search has only zero-phase filters, and another only causal ones, in all beats alike. Unless you gave `signal_offset`, two more try each on another clock. Where a search that ends within 15% of the best loss has a conductivity over 15% from the best one's, the cell has no trust. A search that needed another clock does not count if it is still worse by 9 variances.
+One such search has only zero-phase filters, and another only causal ones, in all beats alike. Unless you gave `signal_offset`, two more try each on another clock. Where a search that ends within 15% of the best loss has a conductivity over 15% from the best one's, the cell has no trust. A search that needed another clock does not count if it is still worse by 9 variances. A causal one is also tried where a beat has only signals and the regulariser costs over 9 variances of the noise.
 An unfiltered recording seldom needs these searches. A fit also makes them for a low-pass that the job states without `causal`, so give that if you know it.
 
 While a search with an open filter smooths the signals, it fits their offset too, since smoothed signals show little of a filter but its delay.
-If a filter would lower the first fit's misfit by 9 variances of the noise, and no search with one is better, the speed has no trust. Nor has it any if the filter that was found is zero-phase, with under 10 Hz for each order. State the filter then. A high-pass is never looked for, so always state that of bipolar electrograms.
+If a filter would lower the first fit's misfit by 9 variances of the noise, and no search with one is better, the speed has no trust. Nor has it any if the filter that was found is zero-phase, with under 35 Hz or under 10 Hz for each order. State the filter then. A high-pass is never looked for, so always state that of bipolar electrograms.
 
 **Signals that are upside down**
 
@@ -262,6 +261,15 @@ A front that runs backwards gives much the same ECG with the opposite sign. So i
 If the gain stays negative, the verdict says so, and nothing has any trust. Negate a recording whose sign is reversed. None of this applies to a beat whose sites are all pinned, or that has recorded times or traces.
 
 - Only tissue ahead of the front sleeps, which changes no bit of a signal. Every cell is computed if a conductivity is over 300 times from its mean, if a beat has only very faint stimuli, or if one of the `lead_fields` is somewhere about 1,000 times flatter than at its steepest. A fit to signals has no coarse grid.
+
+## A patient's files
+
+- An image may be flipped, tilted or cut in thick slices. It is refused if its header gives two sizes or two handednesses for the voxels. Axes in the order z, y, x count as a mirror. With `--mirrored yes` the case keeps the file's left-handed frame.
+- A mesh that is under 20 across needs `--unit`. Islands of any label are left out. A narrow thickening of the wall looks like a papillary muscle.
+- The chest stands upright if the heart lies in RAS or LPS as hearts do, and is otherwise turned to suit the heart's axes. The sites' heights give a mean heart a normal QRS complex.
+- On an ellipsoid with a wall of ten cells, 99.9% of the helix angles are within 5 degrees of the rule's. The worst of 15 orientations is 5.9. A positive angle winds as a right-handed screw does.
+- An ECG may have 100 to 50,000 Hz, and complexes of 0.03 to 20 mV. A lead that keeps one value for over 2 s is missing there, and beats with missing samples are left out.
+- Of shapes that are about as common, as in bigeminy, the one after the longer pause is taken. Few beats of a shape leave some of the baseline's wander in the T wave.
 
 ## What the readers look at
 

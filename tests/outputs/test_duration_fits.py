@@ -173,7 +173,7 @@ def long_beat(kind, tau_close=150, **beat):
     )
 
 
-def loose_fit(tau_close, end, noise=0.02, iterations=1, **signals):
+def loose_fit(tau_close, end, noise=0.02, iterations=1, lead_in=0, **signals):
     """Of a strand that takes 130 ms to activate. Its last spike comes as the guess repolarises."""
     keys = {
         "grid": {"shape": [120, 3, 1], "spacing": 0.3},
@@ -183,7 +183,8 @@ def loose_fit(tau_close, end, noise=0.02, iterations=1, **signals):
     }
     truth = adhex.run(long_beat("forward", tau_close, repolarisation=True).replace(**keys))
     dice = np.random.default_rng(0)
-    waves = dice.normal(truth.signals(), noise * abs(truth.signals()).max())
+    waves = np.pad(truth.signals(), [(0, 0), (lead_in, 0)])[:, : truth.signals().shape[1]]
+    waves = dice.normal(waves, noise * abs(waves).max())
     waves[:, end:] = np.nan
     times = dice.normal(truth.repolarisation() + 30, 2)
     job = long_beat("fit", 70, offset="fit", observed_signals=waves, observed_repolarisation=times)
@@ -196,6 +197,13 @@ def test_t_waves_give_the_level_that_a_fitted_clock_hides(tau_close):
     result = loose_fit(tau_close, 420)
     assert np.median(result["tau_close"]) == pytest.approx(tau_close, rel=0.1)
     assert "any level of tau_close" not in result.info["verdict"]
+    assert np.median(result["trust"]) > 0.5
+
+
+def test_t_waves_on_another_clock_give_that_level_too():
+    result = loose_fit(70, 420, iterations=12, lead_in=25)
+    assert result.info["beats"][0]["signal_offset"] == pytest.approx(25, abs=1)
+    assert np.median(result["tau_close"]) == pytest.approx(70, rel=0.1)
     assert np.median(result["trust"]) > 0.5
 
 

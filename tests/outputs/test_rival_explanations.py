@@ -139,13 +139,21 @@ def test_an_unfiltered_ecg_has_the_fit_that_is_told_so(local, smoothing):
     assert tried.info["effort"]["cell_steps"] == told.info["effort"]["cell_steps"]
 
 
-@pytest.mark.parametrize(("seed", "has_trust"), [(3024, True), (3058, False), (5022, False)])
-def test_the_wrong_form_of_filter_or_clock_has_no_trust(local, monkeypatch, seed, has_trust):
+@pytest.mark.parametrize(
+    ("kind", "seed", "has_trust"),
+    [
+        *(("ecg", 3024, True), ("ecg", 3058, False), ("ecg", 5022, False)),
+        *(("steep", 6114, True), ("steep", 6066, False)),
+    ],
+)
+def test_the_wrong_form_of_filter_or_clock_has_no_trust(local, monkeypatch, kind, seed, has_trust):
     """The first sheet needs a search for each form. The second fits two clocks about as well.
-    The third has a filter that rings."""
+    The third and the last have filters that ring. Slow tissue takes up all of the fourth's."""
     monkeypatch.syspath_prepend(ROOT / "bench")
-    trial = importlib.import_module("fit_rivals").ecg(np.random.default_rng(seed), True, local)
+    trial = importlib.import_module("fit_rivals").KINDS[kind](
+        np.random.default_rng(seed), True, local
+    )
     trust = trial.result["trust"][..., 0]
     is_false = abs(trial.result["sigma_l"][..., 0] / trial.truth - 1) > 0.2
     assert not trust[is_false].any()
-    assert np.median(trust) > 0.25 or not has_trust
+    assert np.median(trust) > (0.25 if kind == "ecg" else 0.1) or not has_trust

@@ -45,7 +45,7 @@ constexpr double least_filter_saving = 0.25;
 constexpr double undecided_loss = 1.15;
 
 /// A zero-phase filter with a lower cutoff rings for as long as a beat lasts, and from before it.
-constexpr double ringing_hertz_per_order = 10;
+double ringing_hertz(int order) { return std::max(35, 10 * order); }
 
 /// ms. Two fits whose stimuli all start this close together have found the same clock.
 constexpr double same_time = 0.25;
@@ -213,6 +213,22 @@ Routine weigh_filters(Fit& fit) {
   }
 }
 
+/// A steep causal filter delays so much that tissue which is slow round the sites takes up all of
+/// it. No filter then lowers the misfit, and only the regulariser's cost shows that tissue.
+bool may_hide_delay(const model::Problem& problem, const saves::Ending& search) {
+  const double dearer = loss_of(search) / Runner::misfit_of(search.beats);
+  double variances = 0;
+  for (std::size_t beat = 0; beat < search.beats.size() && dearer > 1; ++beat) {
+    if (!has_filter_in_doubt(problem.beats[beat]) || !problem.beats[beat].has_only_signals())
+      continue;
+    const BeatOutcome& own = search.beats[beat].outcome;
+    BeatOutcome with_cost = own;
+    with_cost.signal_rms = own.signal_rms.value_or(0) * std::sqrt(dearer);
+    variances += preference_for(own, with_cost);
+  }
+  return variances > telling_variances;
+}
+
 /// The searches that the best one still has to stand, in their order.
 std::vector<std::pair<Doubt, saves::SignalReading>> rivals_left(const model::Problem& problem,
                                                                 const saves::TryingSignals& trial) {
@@ -229,6 +245,8 @@ std::vector<std::pair<Doubt, saves::SignalReading>> rivals_left(const model::Pro
       for (const auto form : {model::FilterForms::zero_phase, model::FilterForms::causal})
         add(is_free ? Doubt::offsets : Doubt::filter, {is_free, mirrored, form});
     }
+  } else if (!trial.best.reading.tries_filters() && may_hide_delay(problem, trial.best)) {
+    add(Doubt::filter, {false, mirrored, model::FilterForms::causal});
   }
   add(Doubt::offsets, {has_offsets, mirrored, forms});
   std::set<int> turned = beats_upside_down(problem, trial.best);
@@ -369,7 +387,7 @@ std::string doubt_of_filter(const model::Problem& problem, const saves::Ending& 
   for (std::size_t beat = 0; beat < search.beats.size(); ++beat) {
     const model::Filter& found = search.beats[beat].outcome.signal_filter;
     if (has_filter_in_doubt(problem.beats[beat]) && !found.is_causal && found.low_pass > 0 &&
-        found.low_pass < ringing_hertz_per_order * found.order) {
+        found.low_pass < ringing_hertz(found.order)) {
       return "That filter is so low and steep that a late start in faster tissue looks the same, "
              "so the speed has no trust. Give signal_filter.";
     }

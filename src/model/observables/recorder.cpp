@@ -18,7 +18,9 @@ constexpr double lowest_cutoff = 15;
 constexpr double highest_cutoff = 250;
 /// Of half the rate. A filter that is closer rings.
 constexpr double highest_share = 0.8;
-constexpr std::array usual_orders{1, 2, 4};
+constexpr std::array usual_orders{1, 2, 4, 8};
+/// A zero-phase filter runs twice, which makes it as steep as one of twice its order.
+constexpr int highest_zero_phase_order = 4;
 /// The cutoffs from the best of which a descent begins.
 constexpr int rungs = 3;
 /// A descent ends if a step would gain under this share of the misfit: that of each form of filter,
@@ -204,9 +206,10 @@ std::vector<Filter> forms_of(const Term& term, FilterForms tried) {
   for (const int order : usual_orders) {
     for (const bool is_causal : {false, true}) {
       if (tried == (is_causal ? FilterForms::zero_phase : FilterForms::causal)) continue;
-      add({open.low_pass ? highest_cutoff : term.filter.low_pass, term.filter.high_pass,
-           open.order ? order : term.filter.order,
-           open.causality ? is_causal : term.filter.is_causal});
+      const Filter form{open.low_pass ? highest_cutoff : term.filter.low_pass,
+                        term.filter.high_pass, open.order ? order : term.filter.order,
+                        open.causality ? is_causal : term.filter.is_causal};
+      if (form.is_causal || order <= highest_zero_phase_order) add(form);
     }
   }
   return forms;

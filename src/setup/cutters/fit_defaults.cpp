@@ -58,10 +58,8 @@ void settle_clocks(const JobFile& file, const std::list<BeatCutter>& beats, Job&
     if (!file.beats[number].offset_given && beat.times().count >= times_for_a_clock) {
       job.problem.beats[number].fit_offset = true;
     }
-    // A loose clock leaves it to the signals' own to tell how long the durations are.
     model::Beat& own = job.problem.beats[number];
-    if (own.has_recorded_signals() && !own.has_loose_clock() &&
-        !file.beats[number].signal_offset_given &&
+    if (own.has_recorded_signals() && !file.beats[number].signal_offset_given &&
         own.signals.value().offset_rule == model::Term::Offset::given)
       own.signals.value().offset_rule = model::Term::Offset::doubted;
     if (own.has_recorded_signals() && !file.beats[number].signal_filter_given &&
