@@ -28,7 +28,7 @@ Tables whose entries had grown into paragraphs became paragraphs.
 The cost is that some true behaviour is no longer in the manual. Someone who wants to predict a refusal, and not just meet it, must read the journal.
 
 ## The figures
-The figures of fits to times, of error bars and of Niederer's benchmark were of 0.4.0 or older, so they were run again at 8b3b0c45, on the same seeds. Niederer's six times are unchanged to the digit. Of the 120 fits the same number hold, and one more says "Converged".
+The figures of fits to times, of fits to electrograms, of error bars and of Niederer's benchmark were of 0.4.0 or older, so they were run again at 8b3b0c45, on the same seeds. Niederer's six times are unchanged to the digit. Of the 120 fits to times the same number hold, and one more says "Converged".
 
 ## One word for one thing
 | word | it now means only | the other meaning is called |
@@ -47,5 +47,5 @@ Names that programs read, such as `sample-marks` and `place_in_line`, stay. So d
 
 ## What went wrong
 - A script listed each name in backticks that the old pages had and the new ones lacked. The first draft had lost several keys and options, among them `archive_every=` and `gradient_norm`. They are back.
-- The README's picture needed the ECG tutorial without the line that keeps it quick. Its intervals then held 67% of the true times, where the tested, shortened fit holds 99%. So the tutorial's test said little about a full fit's intervals. [The samples](intervals.md) were changed after that.
+- The README's picture needed the ECG tutorial without the line that keeps it quick. Its intervals then held 67% of the true times, where the tested, shortened fit holds 99%. So the tutorial's test said little about a full fit's intervals. [The samples](intervals.md) were changed after that, and the full fit's intervals now hold 99%.
 - No person has read the new pages. A model wrote them, and judged that they are clearer.
