@@ -101,6 +101,18 @@ A Devito that keeps every step (`--whole`) is 1.3 to 1.8 times as fast as this o
 - A plane of a parameter that repeats the last one is read from the cache. That holds for most planes of
   this damping, and with `--rough` for none.
 
+Release 0.4.0 took these seconds on Zen 3. Some of its runs still had a plain adjoint. [Later work](awkward-jobs.md) goes on from here.
+
+| job | peer | threads | unit | adhex | the peer | times as fast |
+|---|---|---|---|---|---|---|
+| acoustic gradient, 160^3, 300 steps | Devito | 16 | s | 6.69, 7.32, 6.53 | 4.11, 4.35, 3.87 | 0.6 |
+| acoustic gradient, 256^3, 100 steps, `--rough` | Devito | 16 | s | 4.76, 4.54, 4.18 | 4.32, 4.04, 3.96 | 0.9 |
+| acoustic gradient, 190 x 170 x 150, 200 steps, `--rough --spread` | Devito | 16 | s | 2.68, 2.80, 3.13 | 2.80, 2.91, 2.83 | 1.0 |
+| acoustic gradient, 70 x 120 x 110, 500 steps, `--rough` | Devito | 1 | s | 13.08, 12.80, 13.19 | 6.30, 6.48, 6.35 | 0.5 |
+| acoustic gradient, 80^3, 1,000 steps | Devito | 16 | s | 3.41, 3.27, 3.31 | 1.37, 1.34, 1.36 | 0.4 |
+| acoustic gradient, 2000 x 1500, 400 steps | Devito | 16 | s | 0.96, 0.96, 0.96 | 3.22, 3.29, 3.40 | 3.4 |
+| acoustic gradient, 1000 x 600, 400 steps | Devito | 1 | s | 3.19, 3.10, 3.17 | 1.75, 1.59, 1.43 | 0.5 |
+
 ## Ten Tusscher against gotranx
 pip install gotranx==2.9.0
     python bench/ten_tusscher_vs_gotranx.py tentusscher_panfilov_2006_epi_cell.ode --steps 200

@@ -7,7 +7,7 @@ from statistics import median
 import matplotlib.pyplot as plt
 
 DOCS = Path(__file__).parents[1] / "docs"
-TICKS = [0.4, 0.5, 0.7, 1, 1.5, 2, 3, 4]
+TICKS = [0.5, 0.7, 1, 1.5, 2, 3, 4]
 
 
 @dataclass
