@@ -6,7 +6,7 @@ Times are a result's seconds on idle Zen 3 guests with AVX2, unless they say oth
 
 | gap | target | before | after |
 |---|---|---|---|
-| an acoustic gradient, in times Devito's speed | 1 | about 1.15 times as long on one thread | **missed:** 0.5 to 0.9 in six cases, and 4.1 in one |
+| an acoustic gradient, in times Devito's speed | 1 | not timed; its jobs took up to 1.17 times as long | **missed:** 0.5 to 0.9 in six cases, and 4.1 in one |
 | receivers between cells, over those on cells | 1.5 | 1.3 to 11 | 1.1 to 1.5 |
 | a slab that is thin in z, over one that is thin in x | 1.5 | 1.1 to 1.9 | 1.1 to 1.4, but **1.9 with two layers** |
 | ten Tusscher under a mask | none | computes 0.74 | the same cells, 1.09 times as fast |
@@ -67,10 +67,10 @@ Fetching the windows loses a little on one thread, and is kept for a crowded cac
 
 ### Why Devito's speed is out of reach
 On one core Devito takes 13.3 ns for a cell-step, and we take 22.9. Our two forward passes take 6 to 8, which would leave about 6 for the reverse pass.
-For each vector that pass has about 260 operations, where a forward step has 45. At four a cycle and 3 GHz they take 5.4 ns by themselves. It also moves about 55 cache lines where a forward step moves 20, since a cell has two doubles in each of four arrays and the taps read two windows.
+By our count, each vector of that pass has about 260 operations, where a forward step has 45. At four a cycle and 3 GHz they take 5.4 ns by themselves. It also moves about 55 cache lines where a forward step moves 20, since a cell has two doubles in each of four arrays and the taps read two windows.
 Its time is near the sum of those two costs, and not the larger one. We had guessed that the arithmetic was all of it. A wrong kernel with only 2 operations a tap still took 0.82 to 0.84 of the old time, in one run each on a busy Zen 5. Neither it nor the table's losers were committed, since each differs by a constant or a few lines.
 
-On 16 threads, 35 to 53% of the time is waiting. A block's tiles form a chain, which has its slowest thread's pace. Smaller blocks wait less, and spend most of that gain on ghosts:
+On 16 threads, 38 to 53% of the time is waiting. A block's tiles form a chain, which has its slowest thread's pace. Smaller blocks wait less, and spend most of that gain on ghosts:
 
 | blocks, steps a round | 160^3 | of which waiting | 190 x 170 x 150 |
 |---|---|---|---|
