@@ -94,9 +94,61 @@ In a profile of half that grid, checking and cutting the six fields took 3.7 s a
 - **The planner counts a tape for the whole band,** though only its core is taped. Where the core is much narrower, segments could be longer and units smaller.
 
 ## Later questions
-These too need stolen time, tunnels and real disks. The first three take 17 machines of 4 cores and a unit of six. The last takes 32 of one core, which is a thirty-second part of the full run on 1,000.
+These too need stolen time, tunnels and real disks. They took 17 machines of 4 cores, ten more for units, and 76 of one core. The machines were slower than on earlier days, and each build had one digest for each job. The trial build is 7b8bdc52.
 
 1. Do all machines wait at once for longer than with 0.5.0 because ghosts are gathered, or because cores stay awake?
 2. Where does a save's processor time go?
 3. Would a job gain by leaving a machine that stays at two thirds of its speed?
 4. Are jobs planned sensibly on machines of one core and 4 GiB, and do several run at once?
+
+### Gathering lengthens the common wait, but was not shown to cost time
+These are first jobs of the stand-in on the 17 machines, in turns. A star marks a run that moved.
+
+| | seconds | all waited at once | the mean thread's ghosts in transit |
+|---|---|---|---|
+| 0.5.0 | 110.1, 113.6, 126.8* | 22.9, 20.8, 20.8 | 4.1, 4.4, 4.8 |
+| as it is | 108.7, 108.3, 121.8 | 21.7, 25.4, 26.3 | 4.8, 5.4, 5.2 |
+| each block sends by itself | 99.3, 113.1*, 110.0 | 19.5, 20.9, 22.5 | 3.9, 4.3, 4.4 |
+| `ADHEX_AWAKE=0` | 112.1*, 150.1* | 21.5, 26.1 | 4.5, 6.5 |
+
+The common wait is 3 s longer than with 0.5.0 here, and without gathering it is as with 0.5.0. But the job is then 5% quicker by the means and 1% slower by the medians, and the tunnels take 0.6 s more of each thread.
+So gathering stays. Removing it would save about 110 lines, and has not been tried on one core, where packets cost most. A further run as it is was ended by our script after 100 s.
+
+### Saves
+No one function is their cost. In two profiles of a unit's forward pass, the tunnel had 6% of a machine, the node's network and disk threads 8 to 9%, the system's workers 4 to 5%, the parities 2 to 3%, and coding under 2%. Ghosts share the first four.
+Clearing fresh pages had 7 to 11%, in a first job. The data folder was on a loop device, which doubles the system's work for a write.
+
+We tried fewer checkpoints, by preferring the plan with the longest segments. A unit of six saved 18.5 GB for 17.1, and 32 small machines 21.5 for 20.9 and 19.8, in slower runs. So that gained nothing, and the pacer is unchanged.
+
+### A machine that stays mildly slow
+On 128 machines [a job never left one that cost it 20 s](where-the-time-goes.md#the-full-run-on-128). The rule explains that: a move off a machine above 55% is priced at 8 s, and the rest of the job must gain three times the price.
+
+We kept the 8 s as the evidence that a move needs, and gave the move its true price (aa380165). In the simulator a job of 47 s with one lasting straggler then took 61.7 s for 69.7, and 61.6 for 78.4. Jobs of 100 and 170 s were unchanged.
+
+**On real machines it did nothing, and was taken back.** Two busy loops slowed one machine to 50 to 65% from 40 s on. With the old rule the jobs took 113.4 and 111.6 s on 17 machines, and 120.4 on ten. With the new one they took 124.4 and 131.3.
+Only the last one moved, for machines under 55%. The leader's log showed why: two or three other machines are nearly as slow, so the promised gain hovers between 0.05 and 0.15, and the evidence starts again whenever it falls under 0.1. The planted machine cost the jobs on 17 little more than their usual noise.
+
+### The silent link
+No link was called cut in these runs, which had about 950 starts of an epoch on a node. Reading the code gave no way for a sound new link to stay silent for 3.4 s. It is still untraced.
+
+### Machines of one core
+The job is the stand-in in 4 x 4 x 4 blocks, which are the full run's. Users' jobs ran side by side, and the first got the quickest machines.
+
+| machines | plan | on the quickest, s | on the next, s | machine-seconds | GB of ghosts; of saves |
+|---|---|---|---|---|---|
+| 64, with 0.5.0 | recomputes once | 260 | | 16,700 | 42; 48 |
+| 32 | the same | 258, 257 | 299 | 8,300 to 9,600 | 34 to 38; 20 to 22 |
+| 25 and 26 | [tapered](tapered-segments.md) | 383 | 405, with another seed | 9,600 and 10,500 | |
+| 22 | recomputes 1.8 times | | 459 | 10,100 | 47; 30 |
+| 22 | a lean kernel, once | 359 | 64% after 357 | 7,900 | 32; 18 |
+
+- **A machine for each block is no quicker than one for two.** A block that is wholly awake sets the pace in both. So the gradients an hour follow from the number of units.
+- **Units below two blocks a machine gain nothing,** whether they recompute more or turn lean. On 4 cores it was the same: four machines took 311 s with 1.7 recomputations and 269, 289 and 400 s lean, where six took 183 and 245. So the lean kernel's price stays.
+- **The unit with the slowest machines is far slower.** Among 76 machines it also has the five keepers, and it had done only 57 and 64% after 480 s. It then did not spread to idle machines within a minute, which we did not trace.
+- No thread spins, and no machine used over 70% of its memory.
+
+**Fewer jobs ran than there were units.** Three users' jobs with a unit of 21 ran on 38 and 33 machines, and the third waited. In the simulator, 999 machines ran four jobs where they had five units.
+The placer judged a unit by its first deal, which is compact, so that all of a node's blocks are awake at once. That deal would recompute, so the job took half as many machines again. A banded job now trusts its unit (fb30c3d3), and the three jobs ran on 25, 26 and 24.
+That did not raise the rate on these 76 machines, for the reasons above: the two jobs had taken about 335 s.
+
+Two more changes keep the searched deal within its memory. A large unit has a tenth more machines than the planner's own deal needs, since on the bare unit three of four seeds recomputed 1.8 times. And a job that shrinks deals all its blocks anew. Both were judged together, in the simulator.
