@@ -123,7 +123,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [A calm cluster of a thousand](calm-cluster.md)
 - [What grows with the cluster in a wide job](wide-jobs.md)
 - [Where the time goes in the full run, and its limit](where-the-time-goes.md)
-- [Five hundred real machines, for want of a thousand](thousand-machines.md)
+- [Five hundred real machines, and a thousand](thousand-machines.md)
 - [An idle machine shows that its host will rob it, but its trials don't](stolen-time.md)
 - [A greedy deal finds the amounts, and bisection deals them again](placement.md)
 - [A first job is placed by trials of speed and samples of tissue](first-job.md)

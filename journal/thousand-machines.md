@@ -1,4 +1,4 @@
-# Five hundred real machines, for want of a thousand
+# Five hundred real machines, and a thousand
 
 ## The questions
 On 1,000 machines of one core, 0.3.0 took 87 s and four leaders to start, and 319 s for `adhex bench larchmont --blocks 16 16 8`.
