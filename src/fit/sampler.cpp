@@ -30,8 +30,10 @@ constexpr double points_for_noise = 4.5;
 /// The tangent of half the angle by which fitted fibres are turned, as a whole and in each place,
 /// with no trust. It is a third of that with all.
 constexpr double unseen_twist = 0.13;
-/// A fit that explains nothing leaves a field's level this much in doubt.
-constexpr double unexplained_level = 0.3;
+/// A fit that explains nothing doubts a field's level by this much more, and its samples get this
+/// share of their detail again. Their short searches take off only part of it.
+constexpr double unexplained_level = 0.2;
+constexpr double unexplained_detail = 0.5;
 /// A pattern in the residuals of these shares of the recording explains nothing.
 constexpr double telling_in_times = 0.15;
 constexpr double telling_in_waveforms = 0.15;
@@ -190,15 +192,16 @@ AnyOps Sampler::write_sample(int member, double unexplained) const {
   const double shift =
       unexplained_level * balanced_sign(member, 8 + 1 + static_cast<int>(Digest::key(found) % 7));
   const double to_guess = balanced_sign(member, 3) > 0 ? unexplained * unexplained : 0;
-  AnyOps ops{Copy{target, array},
-             TakeLevels{unknown_, level},
-             Combine{found,
-                     {{1 + unexplained - to_guess, level}, {1, found}, {-unexplained, truth}},
-                     unexplained * shift},
-             Start{unknown_},
-             Combine{level, {{to_guess, level}, {1, found}}},
-             Expand{unknown_},
-             Drop{{level, found, truth}}};
+  const double again = unexplained_detail * unexplained;
+  AnyOps ops{
+      Copy{target, array},
+      TakeLevels{unknown_, level},
+      Combine{
+          found, {{1 + again - to_guess, level}, {1, found}, {-again, truth}}, unexplained * shift},
+      Start{unknown_},
+      Combine{level, {{to_guess, level}, {1, found}}},
+      Expand{unknown_},
+      Drop{{level, found, truth}}};
   if (change.rule() == Change::Rule::factor) {
     ops.emplace_back(Pair{array, Pair::quotient, target, array});
   } else {
