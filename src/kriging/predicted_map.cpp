@@ -29,10 +29,10 @@ struct Effort {
   int samples;         ///< From which a covariance is learnt,
   int tries;           ///< and how many covariances are tried.
   int left_out;        ///< The most points that are.
-  int neighbours;      ///< How many of its nearest points a node reads at least.
+  int neighbours;      ///< How many of its nearest points a node in a gap reads.
   double least_share;  ///< With less, the interpolators get none, and are not computed.
 };
-constexpr Effort brief{3, 14, 64, 2, 0.2};
+constexpr Effort brief{3, 14, 64, 3, 0.2};
 constexpr Effort thorough{10, 30, 256, 10, 0.02};
 
 /// In the share of physics. The rest goes to the beat without its detail.
@@ -105,8 +105,9 @@ struct Predictions {
   /// Of a blend: its members' own, and their disagreement.
   Vector variances_with(const Eigen::Vector4d& shares) const {
     const double physics = shares[plain] + shares[detailed];
+    const Vector blend = means * shares;  // Within the next line, Eigen would redo it for each row.
     return variances * Eigen::Vector2d(physics, 1 - physics) +
-           (means.colwise() - means * shares).cwiseAbs2() * shares;
+           (means.colwise() - blend).cwiseAbs2() * shares;
   }
 };
 
@@ -296,14 +297,25 @@ class Mapper {
     return found;
   }
 
-  /// Each place's nearest are among them, so that tiles agree where they meet.
+  /// Each place's nearest are among them, so that tiles agree where they meet. Far points
+  /// matter only in a gap.
   Rows points_for(const Eigen::MatrixX3d& tile) const {
     const auto place = [](const Eigen::RowVector3d& row) { return Point{row[0], row[1], row[2]}; };
     const Point middle = place(tile.colwise().mean());
     if (cloud_.size() <= most_taken_whole) return cloud_.around(middle, cloud_.size(), 1);
-    Rows points = cloud_.around(middle, 24, effort_.neighbours + 6);
-    for (const auto& row : tile.rowwise())
-      std::ranges::copy(cloud_.nearest(place(row), effort_.neighbours), std::back_inserter(points));
+    Rows points;
+    bool has_gap = false;
+    for (const auto& row : tile.rowwise()) {
+      Rows near = cloud_.nearest(place(row), 3);
+      if (cloud_.gap(place(row), near[0]) > 1.5 * lattice_.spacing()) {
+        near = cloud_.nearest(place(row), effort_.neighbours);
+        has_gap = true;
+      }
+      std::ranges::copy(near, std::back_inserter(points));
+    }
+    if (has_gap)
+      std::ranges::copy(cloud_.around(middle, 24, effort_.neighbours + 6),
+                        std::back_inserter(points));
     std::ranges::sort(points);
     points.erase(std::ranges::unique(points).begin(), points.end());
     return points;
