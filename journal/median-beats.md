@@ -82,7 +82,7 @@ Lead I against V6 can't show exchanged arms alone, since they are opposite in ma
 None of the 52 is refused in twelve leads. Two bedside records of few leads now need an option.
 
 ## Spikes by a model, and onsets by the course between beats
-`bench/ecg_strips.py` plants faults in random strips, behind 16 forms of filter from 35 to 250 Hz. Its hearts are simulated fronts, or the real beats of LUDB (Kalyakulina and others, 2020). The limits were chosen on seeds under 400 and LUDB's even records. The table is of seeds from 10,000 and the odd records, with 400 faulty and 400 sound strips of each kind. The exchanged electrodes have [their own entry](exchanged-electrodes.md).
+`bench/ecg_strips.py` plants faults in random strips, behind 13 forms of filter from 35 to 250 Hz. Its hearts are simulated fronts, or the real beats of LUDB (Kalyakulina and others, 2020). The limits were chosen on seeds under 400 and LUDB's even records. The table is of seeds from 10,000 and the odd records, with 400 faulty and 400 sound strips of each kind. The exchanged electrodes have [their own entry](exchanged-electrodes.md).
 
 | of 400 | spikes, before | now | first waves, before | now |
 |---|---|---|---|---|
@@ -107,9 +107,9 @@ Of 250 real records, four were refused before, and five are now. One of those fi
 
 The process's widths hardly matter: halving them gave 2.0 to 2.1%. Without the blur, a digital filter at 500 Hz passed for a tail, and left a bump that moved the onset. The fit's own doubt misses a tail under a steep complex, since the guess of the heart takes it up; so two fifths of such a tail count as doubt. The bench's filters are of the families that the model has.
 
-**Finding spikes.** Ringing and tails spoil a spike's contrast. But a spike's model leaves under 3.5% of its bends, and over 14% of a real complex's in twelve leads. That test comes first now. Most of the wrong onsets that are left lie at the foot of a spike of a tenth of the complex, behind 35 or 40 Hz, which is just like a Q wave.
+**Finding spikes.** Ringing and tails spoil a spike's contrast. But a spike's model leaves under 3.5% of its bends, and over 14% of a real complex's in twelve leads. That test comes first now. A lone, narrow R wave can leave as little as 3%, and four such strips were refused; so a pulse as wide as an R wave must now leave under 2.5%. The table counts those four as refused. Most of the wrong onsets that are left lie at the foot of a spike of a tenth of the complex, behind 35 or 40 Hz, which is just like a Q wave.
 
 **Onsets.** The old rules knew rest only as the median of a slow beat. Now a level is doubted if the leads have not been there since the last complex, or came to it from a long pause. A wave of over 0.3 mV that starts from rest after a T wave is the complex's own. A lower one may be the atria's, so the onset is asked for.
 - **Wrong guess: that the ST segment gives the level of rest.** Alone, that asked about 27 of 144 real records, whose atria shift the PR and ST segments alike.
 - **Wrong guess: that any removed pulse is a stimulus.** Noise in a real flutter then put the onset 98 ms early.
-- The first waves that are still cut off mostly begin before the last T wave has ended. The leads then never rest, and a T wave with a longer fall gives the same strip.
+- The first waves that are still cut off mostly begin before the last T wave has ended. The leads then never rest, and a T wave with a longer fall gives the same strip. The beats that are over 10% off have the right onset, but their baseline lies on that T wave.

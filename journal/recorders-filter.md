@@ -47,3 +47,27 @@ A descent keeps the form that it first took. So zero-phase and causal filters no
 **Wrong guess: that would be all.** The fifth sheet stayed wrong, and so did 2 of 15 new ones from seed 5000. All three had passed `filtfilt` of order 3 or 4 at 25 Hz, and the wrong field has the lowest loss that any search found. Such a filter rings from before the run. So a found zero-phase filter under 10 Hz for each order leaves the speed no trust. That limit was set on these three, and no later seed has tested it.
 
 **A stated cutoff has the same fault.** With only `low_pass = 40` given, 2 of 15 strips took the wrong form, and were 7 ms off. They now get the same searches, and both are right.
+
+## Steep filters, on new seeds
+`bench/fit_rivals.py steep` filters at 20 to 45 Hz, by Butterworth, Chebyshev and elliptic forms of orders 3 to 8, by sharp sincs, and by Savitzky and Golay's. A fit counts as wrong if its median conductivity is over 20% off, and as trusted if over 5% of its cells are false with a trust over 0.25.
+
+**The limit of 10 Hz for each order did not hold.** Of 92 fits from seed 6000, 11 were wrong and trusted; so were 2 of 67 with the older filters, from seed 7000.
+
+| fits | cause | cure |
+|---|---|---|
+| 6 | A causal filter of a high order delays by 15 to 30 ms. Slow tissue took up all of it, so no filter lowered the misfit, and none was tried. The conductivity was up to seven times too low | A causal search is also made if the regulariser costs over 9 variances. That made four right, and a fifth untrusted |
+| one of those | The order 4 found the level, but left a quarter of the cells false | Causal forms include the order 8 |
+| 3 | A sharp zero-phase filter was found as one of order 2, at 22 to 30 Hz | The limit is at least 35 Hz |
+| 2 | Scarred sheets, with a found filter of 40 and 52 Hz | None |
+
+The sixth still trusts a wrong speed: its run ends at the recorded complex's peak. The first trigger was a regulariser of over 3% of the misfit. That fired on sound fits to smoothed signals, whose misfit is small.
+
+| | before, from seed 6000 | now, from seed 8000 |
+|---|---|---|
+| filtered fits | 92 | 91, of which 37 had the first trigger |
+| wrong | 21 | 13 |
+| wrong and trusted | 11 | 1 |
+| right, but with no trust by the limit | 9 | 31 |
+
+That one had a sinc of 20 Hz, found as 36 Hz. A higher limit would take the trust of the commonest filter, at 40 Hz. The last row is the price: a filter that low is as wide as these sheets' complexes, and stating it gives the trust back.
+Sixty sound fits kept their verdicts and trusted cells. The 47 uniform ones kept their work, and the 13 scarred ones take 1.46 times the cell-steps. Those have 18% of their cells false with a trust over 0.25, with or without this change.

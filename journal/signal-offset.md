@@ -58,4 +58,4 @@ Leaving those samples out was not built. The loss would jump whenever a fitted o
 - **A surplus site left the mask,** and the fit's own beat was then refused. Rejecting such steps would stall the search at the wall, and the driver has no mask to project on. So an idle site that covers no tissue is dropped before the search's last run. Its start is 1e9 ms, and not the run's end, or a longer prediction would fire it. A fit with a coarse grid may end without such a run, and then drops only a site that gives no cell any charge.
 - **"Flip the map"** was said to a beat with no map. Such a beat has advice of its own.
 
-**Beside a loose clock of repolarisation times,** the signals' offset used not to be tried, on the idea that only their clock could tell how long the durations are. But the distance from their spikes to their T waves tells that on any clock. With a lead-in of 25 ms, a strand kept the offset 0 and failed its verdict. Without that exception it finds the offset to 1 ms.
+**Beside a loose clock of repolarisation times,** the signals' offset used not to be tried, on the idea that only their clock could tell how long the durations are. But the distance from their spikes to their T waves tells that on any clock. With a lead-in of 25 ms, a strand kept the offset 0 and failed its verdict. Without that exception it finds the offset to 1 ms, and so do strands with 8 and 60 ms. A sound strand keeps its result, at 2.8 times the cell-steps.
