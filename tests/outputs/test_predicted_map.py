@@ -159,6 +159,20 @@ def test_points_that_show_little_still_give_a_map(local, scarred, case):
     assert np.all((low < times) & (times < high) & (abs(times - 520) < 200))
 
 
+def test_a_large_grid_is_kriged_at_some_of_its_cells(local):
+    """A hole in its mask, and cells that no front reaches, have no time."""
+    x, y, _ = np.indices((200, 200, 1)) * SPACING
+    mask = np.hypot(x - 20, y - 20) > 6
+    keys = {"grid": {"shape": mask.shape, "mask": mask, "spacing": SPACING}, "time": {"duration": 120}}
+    truth = local.run(sheet(0.45, **keys)).activation() + np.sin(x / 9) * np.sin(y / 9)
+    cells = np.random.default_rng(0).choice(np.argwhere(np.isfinite(truth)), 120, replace=False)
+    rows = np.column_stack([cells * SPACING, truth[tuple(cells.T)]])
+    job = fit_to(rows, iterations=0, pinned=True, coarse=False, bounds={"scale": [0.9, 1]})
+    fit = local.run(job.replace(**keys))
+    np.testing.assert_array_equal(np.isnan(fit["predicted_0"]), np.isnan(fit.activation()))
+    assert rms(fit["predicted_0"] - truth) < 0.3 * np.nanstd(fit.activation() - truth)
+
+
 def test_too_few_points_give_no_map(local, scarred):
     fit = local.run(fit_to(electrodes(scarred, 5, 5), iterations=1))
     assert "predicted_0" not in fit.arrays
