@@ -38,7 +38,7 @@ constexpr double unexplained_detail = 0.5;
 constexpr double telling_in_times = 0.15;
 constexpr double telling_in_waveforms = 0.15;
 constexpr double correlation_of_noise = 1.25;  ///< Over the root of the number of points.
-/// A member has a sixth of the fit's iterations, but this many if the fit has them.
+/// A member has a sixteenth of the fit's iterations, but this many if the fit has them.
 constexpr int enough_iterations = 8;
 /// A site moves by up to this share of its radius along each axis, which keeps it in the tissue.
 constexpr double jitter_of_place = 0.5;
@@ -93,7 +93,7 @@ void settle_member(int member, std::span<const Iteration> of_fit, const Freedom&
   if (settings.timed_beats > 0 && !settings.noise && !of_fit.empty())
     settings.noise = std::max(likely_noise(of_fit.back().evaluated.rms, freedom), least_noise);
   settings.iterations =
-      std::clamp(settings.iterations / 6, std::min(settings.iterations, enough_iterations),
+      std::clamp(settings.iterations / 16, std::min(settings.iterations, enough_iterations),
                  settings.iterations);
   settings.smoothings.clear();  // The fitted tissue's spikes already meet the recorded ones.
   const std::vector<Values>& rivals = settings.rival_sources;
