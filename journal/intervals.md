@@ -44,3 +44,46 @@ All of it was on seeds 0 to 19 of `bench/fit_intervals.py times`, and on 0 to 11
 - Given fibres vary only by one uniform tensor. A rule's fibres are wrong locally too.
 - The members run one after another, since each takes its anisotropy from the last. They could start from the fitted field, which should save half of their iterations.
 - A fit's step allows for its samples' anisotropy. Scaling each sample down to the fit's own step would have pressed it against tight bounds.
+
+## A prior that does not shrink with the recordings
+The first samples held 40% of one sheet's times with wrong fibres, and 57% with a scar and an ECG. One sheet says little, since its errors go together. So a model first asked what exact intervals would show. It took each of 16 samples as the truth, and made the interval of the other 15, in six sheets of `times`. They held 0.92. But only 39% of those truths lay between 80 and 97%, 16% lay under 80%, 2% under 60%, and 17% had intervals over five times their error. So no method can meet the target in every sheet, and a *kind* of sheet is what must be judged.
+
+The kinds were too narrow: `misled` held 0.75 (8 sheets), `few` 0.66 (16), and `bent` 0.73 (7). There were five causes.
+
+| cause | cure |
+|---|---|
+| The detail was 3.5 times the fitted field's, plus a part that fell with the trust. A fit to few points is flat, and two points can give a trust of 0.9. So less data gave a narrower prior | It has a floor of 0.2, whatever the trust, and twice the fitted field's |
+| The detail had no level and nothing broader than a third of the radius. A slow half, or a trend, moves times the most | A level and a broad field of 0.2 each. Dense recordings take those off again |
+| Few points are fitted exactly, so their members had no noise | The noise goes towards 1 ms as the free points run out |
+| With few points, any anisotropy leaves a flat field and no residual. So each member kept the last one's, and the chain only crept | What a search shows counts half at 15 free points |
+| Given fibres were doubted by 0.07, which is 6 degrees | See the second table |
+
+These went in together, since a set of sheets took minutes, so their single gains are not known. With a doubt of 0.17 and 12 iterations, the three kinds held 0.87, 0.90 and 0.84.
+
+That looked like enough, and was luck: 20 fresh sheets of `misled` (3100 to 3138) held 0.68. Against the planted anisotropy, the samples' own were off by 2.3 of their deviations, and had gone only half of the way. A search shows only part of its error, while the prior pulls each member back in full. Those seeds then served for tuning.
+
+| doubt of given fibres | step | draw from the likelihood | held | width, ms | off by, in deviations |
+|---|---|---|---|---|---|
+| 0.17 | 1 | 0.8 | 0.68 | 4.8 | 2.4 |
+| 0.27 | 1 | 0.8 | 0.71 | 5.3 | 2.2 |
+| 0.27 | 1.6 | 0.8 | 0.78 | 6.1 | 1.9 |
+| 0.27 | 1.3 | 1.5 | 0.84 | 6.7 | 1.4 |
+
+The last was taken, with a draw of 1.7. Counting the likelihood at 0.4 lost (0.83 for 0.86 on seeds 0 to 38), since it also pulls the samples back to the given fibres.
+No scars are planted. A sample is the fit *less* its detail, so a planted scar would become a fast patch, and an interval takes only the samples' variance anyway.
+
+[The manual](../docs/performance.md#intervals) has the fresh seeds. Besides those, `scar-ecg` (odd ones from 4501 to 4519) held 0.995, `bent` (4301 to 4319) 0.97, `crossing` (4800 to 4807) 0.99, `cut` (4700 to 4709) 0.92, and `fibres` (4950 to 4953) 0.86. The two sheets that began this now hold 0.69 and 0.93. The tutorial's heart, with 30 iterations, went from 0.67 to 0.99. Only `cut` and `lost-ecg` were run again after the last change below.
+
+**The price** is paid where the given fibres are exact. Their intervals were 3.2 ms wide, and are now 5.5 ms, for an error of 0.5. From an ECG they were 3.3 ms, and are 10 to 16. That width is needed if the fibres are wrong (`misled-ecg`), and a user can't know which it is. Crossing beats and near electrograms could tell, but their intervals stay 16 to 40 times the error. Fitting the uniform tensor in each member would cure that, and replace the chain.
+
+An unexplained fit's samples then had their level twice, and the tutorial's short fit gave 16.5 ms. Half of the detail again, and not all, gave 16.0. A level of 0.2 for 0.3 gave 14.6.
+
+## Cheaper samples
+| a member's search | `misled`, seeds 0 to 14: held, million cell-steps with the fit's own |
+|---|---|
+| 40 iterations from the first guess, with the old prior | 0.75, 2,230 |
+| 12 from the first guess | 0.87, 955 |
+| **8 from the fitted tissue** | 0.90, 757 |
+
+A short search from the fitted tissue errs on the safe side, since it takes too little of the detail off. From an ECG, 16 iterations gave intervals only 5% narrower than 8. A stage of smoothing gained nothing, even for near electrograms. A short search's residuals have a pattern, which counted as unexplained, and made an ECG's intervals a third wider. So the lesser of the member's and the fit's now counts.
+The tutorial's heart took 4,100 million cell-steps in place of 12,100, in one run of each. Its time was not measured on a quiet machine.

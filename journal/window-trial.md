@@ -50,4 +50,36 @@ To see what the edge alone does, a model fitted each window's twin too: the same
 No field changed, and no sound fit's first word. The cells that sound sheets lose do depend on the edge, and their recordings can't settle it. Limits of 3 or 4% spoilt no fewer than 0.005.
 A first look's trial takes as many iterations as the fit did, even after a stop. At first it heeded the stop, and a stopped fit then lacked the bits of a shorter one.
 
-**Left.** In 3 of 60 windows, 4 to 6% of the cells are still spoilt. The edge moves them by 10 to 15%, and too few points do the rest. The fields stay those of the first search. Open edges in the kernel would mend them, and make the trial exact.
+**Left then.** In 3 of 60 windows, 4 to 6% of the cells were still spoilt. The edge moves them by 10 to 15%, and too few points do the rest. The fields stay those of the first search. Open edges in the kernel would mend them, and make the trial exact.
+
+## The lead of a grazing front, and each edge by itself
+Maps of the true lead showed why. It is 1.25 ms along *every* wall, and widest where a front grazes. The formula took the cosine's share of it, and so had none there. Against the true leads of 60 windows, whose deviation is 0.46 ms:
+
+| formula | RMS error, ms |
+|---|---|
+| the slowness towards the wall, blurred | 0.24 |
+| the same lead at every wall, with one width | 0.13 |
+| **the cosine's share narrow, and the rest three times as wide** | 0.10 |
+
+| seeds 2000 to 2118, with the new lead | cells spoilt | the twins' cells true and trusted |
+|---|---|---|
+| before | 0.0051 | 0.288 |
+| cells differ from 5%, and a quarter around them | 0.00002 | 0.251 |
+| from 10%, and a quarter | 0.0006 | 0.290 |
+| **from 7%, and half** | 0.0005 | 0.286 |
+
+The new lead then failed a test whose window had only two open edges. Nobody had measured such windows, and they leaked with either lead: 0.0085 of their cells were spoilt with the old, and 0.0098 with the new (`half_window`, 2000 to 2078). The trial opened all edges, so the true walls ruled it out. Now each edge has its own slope, and stays a wall if that is under -3. That gave 0.0035. The limit was the first guess.
+
+| fresh seeds, even ones from 6000 to 6098 | `window`, before | now | `half_window`, before | now |
+|---|---|---|---|---|
+| named, of 50 | 47 | 50 | 30 | 39 |
+| cells spoilt | 0.0040 | 0.0005 | 0.0097 | 0.0059 |
+| the worst sheet's | 0.055 | 0.006 | 0.103 | 0.103 |
+| sheets with over 0.03 | 2 | 0 | 5 | 3 |
+| twins with the remark | 20 | 26 | 18 | 25 |
+| their cells true and trusted | 0.309 | 0.309 | 0.303 | 0.293 |
+| their million cell-steps | 384 | 393 | 358 | 370 |
+
+No twin's field changed, and as many said "Converged".
+
+**Left.** One open edge can still be missed. In one such sheet the residuals at all walls together seemed to rule a window out, so no trial began. In another the trial lost, probably for the true walls that it opened too. The first check should also go edge by edge, and a lost trial should be repeated with only its likeliest edge.
