@@ -163,7 +163,10 @@ def test_a_large_grid_is_kriged_at_some_of_its_cells(local):
     """A hole in its mask, and cells that no front reaches, have no time."""
     x, y, _ = np.indices((200, 200, 1)) * SPACING
     mask = np.hypot(x - 20, y - 20) > 6
-    keys = {"grid": {"shape": mask.shape, "mask": mask, "spacing": SPACING}, "time": {"duration": 120}}
+    keys = {
+        "grid": {"shape": mask.shape, "mask": mask, "spacing": SPACING},
+        "time": {"duration": 120},
+    }
     truth = local.run(sheet(0.45, **keys)).activation() + np.sin(x / 9) * np.sin(y / 9)
     cells = np.random.default_rng(0).choice(np.argwhere(np.isfinite(truth)), 120, replace=False)
     rows = np.column_stack([cells * SPACING, truth[tuple(cells.T)]])
