@@ -56,8 +56,11 @@ A covariance is learnt from a few samples of about 60 points. A tile of nodes is
 | each node's own nearest points, and not those round a tile's middle | It removed steps of some 30 ms between tiles in an infarct. No score had shown them; the report's picture did |
 | one product stored before Eigen broadcast it | A million points took about 90 s, and now take 5. Eigen had worked it out anew for each node |
 
+In turns with the build before it, three times on four busy cores, `adhex run` of that million-point fit spent 7.3 to 8.2 s outside the job, and had spent 4.7 to 5.0 s. That includes writing three more arrays. The job itself, with no iterations at all, took 11 s.
+
 ## What is left
 - [The manual](../docs/performance.md#predicted-maps) has the figures on fresh seeds. Dense infarcts miss the target of 5% at some numbers of points. The best RBF is picked afterwards there, and is another one for each number.
+- On fresh seeds, a planted scar from 16 points gave -33 ± 6%, and an infarct with two sites that the job lacks gave +9 ± 4% from 40. With a twentieth of the annotations wrong, the map is at 0.97 ms where the fit alone is at 0.63. The cause was not traced; wrong points that are taken back are the suspect.
 - An interval's width ignores how rough the recording is nearby. Scaling only the variance by the neighbours' left-out errors was not tried.
 - Distances run straight through a cavity, and not round a periodic seam.
 - Fitted sites stay in the plain beat, so many found sites make its left-out errors too small.
