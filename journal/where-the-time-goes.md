@@ -135,6 +135,30 @@ One thing differs in every turn, and on 128 too: **all machines wait at once for
 
 The killed node's process ended half way through the reverse pass. The job had 56 steps to do again, and **was back at its step after 6.0 s,** for a target of 3. That run was still the new build's quickest, so the machines' mood counts for more than a kill.
 
+## A thousand machines of one core: fb30c3d3
+999 shared virtual machines of one core and 4 GiB ran the full run with default settings, and one more was the client. Each build ran once, 0.5.0 first. [The users' jobs and a kill](thousand-machines.md#the-answers-for-060) are on another page.
+
+**It took 302.1 s, for 341.6 with 0.5.0, and the limit is about 4 s.** That is the first section's 104 TB, at the 26 GB/s that a streaming loop got on a typical machine (6 on the worst, 57 on the best). The job has 512 blocks, so it used only 512 machines, which would need 8 s.
+The buckets are 12.8 s, so a shorter tail would not show.
+
+| phase | begins | half done | 90% done | last done | computing | sending | saving | core taken | waits for ghosts | waits for threads | waits for orders | not in the job |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| loading | 0.0 | 0.6 | 0.6 | 0.6 |  |  |  |  |  |  |  |  |
+| forward | 2.1 | 110.0 | 110.0 | 110.0 | 15% | 7% | 1% | 4% | 64% | 0% | 3% | 5% |
+| reverse | 110.0 | 302.0 | 302.0 | 302.0 | 15% | 7% | 2% | 5% | 72% | 0% | 0% | 0% |
+| finishing | 302.0 | 302.6 | 302.6 | 302.6 |  |  |  |  |  |  |  |  |
+
+| why a machine was the slowest of its moment | seconds | with 0.5.0 |
+|---|---|---|
+| more work | 71.0 | 70.2 |
+| its core was taken, by its host or its tunnel | 48.9 | 42.4 |
+| a slower processor | 35.9 | 92.7 |
+| its network or its disk | 5.6 | 6.2 |
+| all waited at once | 48.9 | 36.7 |
+
+**The machines wait for over two thirds of the time, and first for whichever block is wholly awake.** A machine with one block has nothing to balance that with: the mean machine is busy for a third of the time, and the busiest for 70 to 95%. More blocks would let the search balance them, but a job's bits depend on its blocks, so the cluster can't choose them.
+The job moved three times, for 14 s in all, and 0.5.0's four times, for 43 s. One machine cost 0.5.0 83 s, which is more than the whole gain. The mean kernel took 40.9 s for 37.4. Ghosts were 457 GB for 404, and saves 268 for 465.
+
 ## One host of 32 cores
 A model timed these against 0.5.0 on idle Zen 3 guests, in turns. Every target is missed.
 
