@@ -72,7 +72,7 @@ That looked like enough, and was luck: 20 fresh sheets of `misled` (3100 to 3138
 The last was taken, with a draw of 1.7. Counting the likelihood at 0.4 lost (0.83 for 0.86 on seeds 0 to 38), since it also pulls the samples back to the given fibres.
 No scars are planted. A sample is the fit *less* its detail, so a planted scar would become a fast patch, and an interval takes only the samples' variance anyway.
 
-[The manual](../docs/performance.md#intervals) has the fresh seeds. Besides those, `scar-ecg` (odd ones from 4501 to 4519) held 0.995, `bent` (4301 to 4319) 0.97, `crossing` (4800 to 4807) 0.99, `cut` (4700 to 4709) 0.92, and `fibres` (4950 to 4953) 0.86. The two sheets that began this now hold 0.69 and 0.93. The tutorial's heart, with 30 iterations, went from 0.67 to 0.99. Only `cut` and `lost-ecg` were run again after the last change below.
+[The manual](../docs/performance.md#intervals) has the fresh seeds. Besides those, `scar-ecg` (odd ones from 4501 to 4519) held 0.995, `bent` (4301 to 4319) 0.97, `crossing` (4800 to 4807) 0.99, `cut` (4700 to 4709) 0.92, and `fibres` (4950 to 4953) 0.86. The two sheets that began this now hold 0.69 and 0.93. The tutorial's heart, with 30 iterations, went from 0.67 to 0.99. On the manual's 20 sheets of `misled`, the old samples held 0.72. Only `cut` and the manual's three kinds with an ECG were run again after the last change below.
 
 **The price** is paid where the given fibres are exact. Their intervals were 3.2 ms wide, and are now 5.5 ms, for an error of 0.5. From an ECG they were 3.3 ms, and are 10 to 16. That width is needed if the fibres are wrong (`misled-ecg`), and a user can't know which it is. Crossing beats and near electrograms could tell, but their intervals stay 16 to 40 times the error. Fitting the uniform tensor in each member would cure that, and replace the chain.
 
@@ -85,5 +85,5 @@ An unexplained fit's samples then had their level twice, and the tutorial's shor
 | 12 from the first guess | 0.87, 955 |
 | **8 from the fitted tissue** | 0.90, 757 |
 
-A short search from the fitted tissue errs on the safe side, since it takes too little of the detail off. From an ECG, 16 iterations gave intervals only 5% narrower than 8. A stage of smoothing gained nothing, even for near electrograms. A short search's residuals have a pattern, which counted as unexplained, and made an ECG's intervals a third wider. So the lesser of the member's and the fit's now counts.
+A short search from the fitted tissue errs on the safe side, since it takes too little of the detail off. From an ECG, 16 iterations gave intervals only 5% narrower than 8. A fit to signals has 200 iterations by default, and its members now have 12. With 33 they held the same, and the whole fit took a third more cell-steps. A stage of smoothing gained nothing, even for near electrograms. A short search's residuals have a pattern, which counted as unexplained, and made an ECG's intervals a third wider. So the lesser of the member's and the fit's now counts.
 The tutorial's heart took 4,100 million cell-steps in place of 12,100, in one run of each. Its time was not measured on a quiet machine.
