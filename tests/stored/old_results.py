@@ -19,21 +19,15 @@ def assert_same_result(old: Path, new: Path) -> None:
         np.testing.assert_array_equal(np.load(new / f"{name}.npy"), np.load(old / f"{name}.npy"))
 
 
-def assert_close_result(
-    old: Path, new: Path, within: float = 1e-12, rated_as: Path | None = None
-) -> None:
-    """Other numerics round differently. Later checks may lower a fit's trust to `rated_as`'s."""
+def assert_close_result(old: Path, new: Path, within: float = 1e-12) -> None:
+    """Other numerics round differently."""
     before, after = read_result(old), read_result(new)
     assert after["loss"] == pytest.approx(before["loss"], rel=within, abs=0)
     assert before["outputs"]
     for name in before["outputs"]:
         was, now = np.load(old / f"{name}.npy"), np.load(new / f"{name}.npy")
-        most = within * np.nanmax(np.abs(was))
-        assert most > 0
-        if rated_as and name.startswith("trust"):
-            assert (now <= was + most).all()
-            was = np.load(rated_as / f"{name}.npy")
-        np.testing.assert_allclose(now, was, rtol=0, atol=most)
+        assert np.nanmax(np.abs(was)) > 0
+        np.testing.assert_allclose(now, was, rtol=0, atol=within * np.nanmax(np.abs(was)))
 
 
 def with_first_defaults(folder: Path) -> Path:

@@ -50,7 +50,7 @@ def test_a_stored_archive_brings_its_jobs_back(archive: str, tmp_path: Path) -> 
         assert "archive" in cluster.result(2, tmp_path / "fit/new")["recoveries"][0]["cause"]
     assert_same_result(tmp_path / "result-1", tmp_path / "gradient/new")
     adhex("run", tmp_path / "fit/job.toml", "--out", tmp_path / "fresh", "--threads", 1)
-    assert_close_result(tmp_path / "result-2", tmp_path / "fit/new", 1e-9, tmp_path / "fresh")
+    assert_close_result(tmp_path / "result-2", tmp_path / "fit/new", within=1e-9)
     resumed, fresh = (read_result(tmp_path / name)["verdict"] for name in ("fit/new", "fresh"))
     assert resumed == fresh
 
