@@ -91,7 +91,7 @@ The leader's part is as simulated. Each of the other stages waits for the slowes
 ## An open question
 The first run had no 0.3.0 on the same cluster, and these machines' speed changes from day to day. **How many times as fast is this release there?**
 No smaller cluster answers that, since cold paths and the number of slow machines grow with the size.
-**That run was not made, for want of time, so the question is open.** The figures above are of builds before the release.
+**That run was not made, for want of time.** The figures above are of builds before 0.4.0.
 
 ## The questions for 0.6.0
 Only 1,000 machines of one core hold several units of the full run, and have their cold paths and their number of slow machines. [76 such machines](between-nodes.md#later-questions) have shown that the jobs are planned sensibly.
@@ -99,3 +99,43 @@ Only 1,000 machines of one core hold several units of the full run, and have the
 1. How many full gradients an hour do two waves of users get, beside one lone run of 0.5.0? The target is 4 times as many.
 2. Where does a lone run's time go?
 3. Is a job back within 5 s of a kill in reverse under that load, and does no other job notice?
+
+## The answers for 0.6.0
+These are single runs of fb30c3d3 on 999 machines, with one more for the clients. All nodes were up within 42 s of the client's start, and 0.5.0's within 35, which includes the spread of their starts. One leader lasted throughout, and no link was called cut.
+
+**A lone run took 302.1 s, and 0.5.0's 341.6.** [Its time](where-the-time-goes.md#a-thousand-machines-of-one-core-fb30c3d3) goes mostly to waiting.
+
+### Eight users
+Each submitted one full run, with seeds 1 to 4, and four ran at a time. **We ended the run after 615 s, in the second wave,** to keep within the machines' budget.
+
+| seed | machines | seconds | what befell it |
+|---|---|---|---|
+| 2 | 295 | 445.6 | it gave back machines, moved once, and had a node killed |
+| 3 | 236 | 458.2 | two moves. It no longer runs its band twice |
+| 1 | 218 | 590.8 | a move and a kill. It had the lone run's digest |
+| 4 | 234 | 50% done after 313 | it had the slowest machines, and gave up its turn after five minutes |
+| 1, 2 and 3 | 233, 295 and 236 | 47, 43 and 37% done | the second wave |
+
+Counting those parts, that is 4.77 gradients, or **28 an hour: 2.6 times 0.5.0's lone rate, for a target of 4.** The three finished jobs alone give 1.7. Seeds 2 and 3 ended once, so their digests had nothing to be compared with. The two kills cost about a minute of one unit, or 3%.
+
+Of the 108,000 to 131,000 machine-seconds of a job, the kernel had 23,000 to 30,000, and waiting 73,000 to 98,000. The planner's unit is 201 to 229 machines, so a fifth job did not fit. [Smaller units gained nothing](between-nodes.md#machines-of-one-core) on 76 machines.
+
+### Two kills in reverse, under that load
+**The jobs were back after 32 and 37 s, for a target of 5.** No other job began an epoch for that.
+
+| seconds since the kill, by the driver's log | the first | the second |
+|---|---|---|
+| the last epoch was assigned | 11.9 | 5.0 |
+| all had loaded | 15.3 | 6.9 |
+| had their coefficients and maps | 19.2 | 11.7 |
+| had recorded a tape, and reversed a round | 29.0 | 20.3 |
+| had redone 60 and 116 steps | 32.1, by its result | 37.4 |
+
+- **The only spares are the machines that no job wanted.** The first kill's heir was one of those. It stood still for about 25 s as it fetched its blocks, and was marked down, so the job began a second epoch.
+- **The leader's one core is short.** It renewed its lead over a second late five times, and took 0.9 to 2.3 s from each epoch's end to the next. It marked 12 nodes down in 15 minutes, of which we had killed two.
+- **A unit of such machines takes about 7 steps a second in reverse,** so the tape and the steps since the last save took 13 and 26 s. Saves were 4.7 and 5.7 s apart on average, and at most 17.5 and 21.4.
+- After nodes were marked down, the saved step that `status` showed trailed the one from which jobs went on by up to 400 steps.
+
+### What stands in the way
+A unit's machines wait for two thirds of their time, since each has two or three blocks and little to balance. At this waste, 4 times needs six units, and so a third less memory with no more recomputation.
+To be back in 5 s, only the lost blocks could be replayed, on several sound spares. Neither was built.
