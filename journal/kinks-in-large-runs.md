@@ -31,7 +31,9 @@ This loosens a guard, so we compared every time with the dense run's, on 800 new
 | 165 with weak stimuli | 0.31 | 0.36 |
 | of those, 46 that amplify and no longer count it | | 0.28 |
 
-Seed 3 does not fit on the machine that we had. So the kink is its cause by elimination, and the new reach leaves it out with a chance of two in three.
+Those seeds missed a case. Another model then found masked sheets whose front stalls at a neck of two cells. Their times were off by 4 times the former reach, and 13 times the new one.
+
+**Seed 3 then ran once at full size,** as did seeds 1 and 2. It had no kink, a leak of 0.26 and a drift of 0.055. We never saw its estimate with the former reach, so the kink is its cause only by elimination.
 
 | option | why not |
 |---|---|

@@ -90,3 +90,8 @@ Three settings took turns on 32 threads of an EPYC guest, in one build with a sw
 | slabs of at least 24 planes, and not 12 | 25.0, 21.4, 22.3 | 15.6, 14.7, 15.2 |
 
 By the medians it gains 1.06 and 1.09, and in the worst turn 0.97 and 1.04. Nodes of up to 8 threads keep a slab for each, since [fewer were slower on four starved threads](stages-as-tasks.md#the-second-trial). Nothing between 4 and 32 was timed.
+
+Against 0.5.0 the gain is within the spread of the guests: 1.62, 5.94 and 1.24, where 60d35368 had 1.67, 5.76 and 1.16. The ventricles' mean thread now has 12.3 s in the kernel for 14.2, and waits for 6.7 s.
+The rooflines in the manual are 33 ns of one of 32 threads for every three cell-steps. Fits have mostly forward steps, so theirs are upper limits.
+
+Three leads were not taken. Taping the first pass would end the only check of its arithmetic. Narrower coarse blocks would gain about 2 s of a slab's fit, with more ghosts on few threads. Shorter coarse runs would change where a search goes, and need their own trial on many fits.

@@ -48,3 +48,5 @@ We printed the most that the tape and the checkpoints took of a node's limit. Th
 **So the first plan was untrue near a fit.** The guess is of the narrow band. Equal segments had hidden that, since most of their memory is tape, which holds only the core.
 Checkpoints now count at their largest, 0.45, and the slab's tightest plan then used 0.98 near a fit. That is little room, and only those two jobs were tried.
 The first plan's units were 43 and 186. A job that outgrows its plan still goes on from its save with a dense one.
+
+That slab, far from a fit and with 840 MiB on each of four nodes of one thread, took 48.9, 43.2 and 47.0 s. In turns with it, 8b3b0c45 took 54.8, 55.2 and 60.6 s, and 1.32 times the cell-steps. The host was shared.
