@@ -238,6 +238,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [A manual that a newcomer can follow](plain-manual.md)
 - [Rules and rare cases that left the manual in 0.6.0](rules-and-rare-cases.md)
 - [What the fixes since 0.4.0 cost](cost-of-fixes.md)
+- [The checks of release 0.6.0](release-checks.md)
 - [Quicker checks](quicker-checks.md)
 
 ## Suspicions that nobody has settled
