@@ -58,3 +58,22 @@ The new fault seldom reaches that trigger either: with the bug planted as `any-d
 | `saves/steps_before_a_failed_check_return` | **Not mended,** since it did not fail again: it held 5 times, and 13 more with a shorter first run. It now prints the job's status if that assertion fails |
 
 `Keeper.EtcdRefusesTheCertificatesOfResearchers` failed once, under the thread sanitizer at a load of 180. Its control asks once, with a short time limit, whether a node's own certificate is served. That control now waits, as in `seed_test.cpp`. The researcher's refusal is asserted as before. Nobody else has checked this change.
+
+## Changed after 8b3b0c45, for 0.6.0
+
+A model that had made none of these changes read each beside the product's change. Tests that only gained rows or checks are left out.
+
+| change | verdict |
+|---|---|
+| Six cases of sharing and two of Slurm have 0.59 to 0.7 of their memory | As strict. The large job's least memory fell from 318 to 187 MiB, so it needs 93% of three nodes, as before. `second_outage_ends_a_slurm_job` was only read |
+| Three cases of dense reruns have a `tolerance` of 1.001e-12 | As strict. The default no longer runs their beat again, and each asserts that it did run again |
+| `one_flip_in_reverse_costs_the_whole_run` flips `tau_in`, and not `sigma_l` | As strict: the old flip hit nothing, and the case still demands one recovery, from the reverse pass. `FlippedBits` flips the coefficients that replace the conductivities |
+| `remounted_archive_is_never_used` asks for its job's id, and `lost_node_hangs_a_jax_gradient` waits for its job's nodes | As strict. Only their setups changed |
+| `test_a_stored_archive_brings_its_jobs_back` | Stricter than in 0.5.0. It compares every array with the stored one to 1e-9 again, trust included, and also the verdict with a fresh fit's |
+| A stored result with no predicted map is compared without the new one | As strict. Format 7 has such maps, and they must keep their bits |
+| `test_the_next_job_reads_the_fitted_fibres` passes over the predicted arrays | As strict |
+| The planner's unit is at most 5 machines, and not 6 | Stricter |
+| The ECG's `compare` took only the leads that were written | **Weaker:** a dropped lead passed. It demands all leads again |
+| Three strips with a level top are no longer refused | The onset must now be right by itself, but the beat was **no longer compared.** It is again, with `--onset` |
+| Spikes with a slow tail are no longer refused | They had **wider limits** than other spikes, and did not need them. They now have an error under 0.05, and may not begin early |
+| The pulse that needs `--paced` is 1.5 mV, and not 4 | The old pulse is now removed unasked, within its old limit. `--paced no` had a **lower limit,** so its old check is back on the old pulse |

@@ -72,15 +72,13 @@ def of_table(table, options=""):
     return ecg(f"strip.csv --rate {RATE} {options}")
 
 
-def compare(median, kind="N", ms=400):
+def compare(median, kind="N", ms=400, leads=8):
     """When it begins on the true beat's clock, and its relative error over the first `ms`."""
     errors = {}
     for late in np.arange(-15, 15, 0.25):
         true = signal.sosfilt(LOW_PASS, beat(np.arange(-100, ms, 2) + late, kind), axis=0)[50:]
-        true = pd.DataFrame(true, columns=EIGHT).filter(median.columns)
-        errors[late] = np.linalg.norm(median[true.columns][:ms:2] - true.values) / np.linalg.norm(
-            true
-        )
+        true = true[:, :leads]
+        errors[late] = np.linalg.norm(median[EIGHT[:leads]][:ms:2] - true) / np.linalg.norm(true)
     return min(errors, key=errors.get), min(errors.values())
 
 
@@ -155,6 +153,12 @@ def regular(shape, cycle):
     return pd.DataFrame(signal.sosfilt(LOW_PASS, values, axis=0), columns=EIGHT)
 
 
+def assert_a_given_onset_gives_the_beat(table):
+    median = of_table(table, "--window 0.3 9 --onset 1 --electrodes-checked")
+    true = table[500:600] - table[488:498].mean()
+    assert abs(median[:200:2].to_numpy() - true).max(axis=None) < 0.1
+
+
 @pytest.mark.parametrize(
     ("cycle", "steep_at", "height"),
     [(420, 150, 1), (470, 120, 1.5), (800, 140, 0.4), (480, 150, 0.4)],
@@ -163,15 +167,14 @@ def test_a_level_top_is_no_rest(cycle, steep_at, height, capsys):
     table = regular(partial(level_topped, steep_at=steep_at, height=height), cycle)
     of_table(table, "--electrodes-checked")
     assert 0 <= lateness(capsys, cycle) < 20
+    assert_a_given_onset_gives_the_beat(table)
 
 
 @pytest.mark.parametrize(("cycle", "steep_at", "height"), [(360, 150, 1), (380, 140, 0.4)])
 def test_an_onset_that_follows_no_rest_must_be_given(cycle, steep_at, height, capsys):
     table = regular(partial(level_topped, steep_at=steep_at, height=height), cycle)
     assert "--onset SECONDS" in refusal(table, capsys)
-    median = of_table(table, "--window 0.3 9 --onset 1 --electrodes-checked")
-    true = table[500:600] - table[488:498].mean()
-    assert abs(median[:200:2].to_numpy() - true).max(axis=None) < 0.1
+    assert_a_given_onset_gives_the_beat(table)
 
 
 def with_first_wave(ms, kind, height):
@@ -231,8 +234,8 @@ def test_a_spikes_slow_tail_is_no_part_of_the_beat(hz, share, ms, early, leads):
     table, onsets = strip("V" * 11)
     spikes = with_spikes(0 * table, onsets, {early: 15}, hz)
     tails = share * signal.lfilter([0, 1], [1, -np.exp(-1000 / RATE / ms)], spikes, axis=0)
-    late, error = compare(of_table((table + spikes - tails).iloc[:, :leads]), "V")
-    assert -10 < late < 12 and error < 0.06
+    late, error = compare(of_table((table + spikes - tails).iloc[:, :leads]), "V", leads=leads)
+    assert 0 <= late < 12 and error < 0.05
 
 
 def test_an_atrial_spike_that_rings_is_no_complex():
@@ -251,7 +254,9 @@ def test_spikes_that_hide_their_complex_are_refused(capsys):
 
 def test_a_pulse_that_may_be_the_hearts_own_needs_an_option(capsys):
     table, onsets = strip("V" * 11)
-    assert compare(of_table(with_spikes(table, onsets, {-60: 4}, 40)), "V")[1] < 0.05
+    tall = with_spikes(table, onsets, {-60: 4}, 40)
+    assert compare(of_table(tall), "V")[1] < 0.05
+    assert compare(of_table(tall, "--paced no"), "V")[1] > 0.08
     fused = with_spikes(table, onsets, {-60: 1.5}, 40)
     assert "--paced yes or --paced no" in refusal(fused, capsys)
     assert compare(of_table(fused, "--paced yes"), "V")[1] < 0.03
