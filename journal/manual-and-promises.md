@@ -25,13 +25,13 @@ Four more differences were read:
 - A cluster's archive left out paused jobs in 0.4.0 too (`archive/cluster/job_copy`), though no page said so.
 - Pairs were "far slower" without disk because of [residue-16](bugs/residue-16.md), which is fixed, so that excuse went.
 
-## What is not covered, against the brief
+## What is not covered, against the project's aims
 All of these stood in 0.4.0. They were judged by reading, and nothing was run for them.
 
-| the brief | the manual | judgement |
+| the aim | the manual | judgement |
 |---|---|---|
-| A crash loses at most the work since the last saved step | Side-by-side beats with a record over 2 MiB start again on fewer threads | **Less than the brief,** after one ordinary crash: the rest of [recovery-13](bugs/recovery-13.md) |
-| the same | On full disks a job deletes its saved step | **Less than the brief,** though status stops showing that step. The other choice is to wait, perhaps for ever |
+| A crash loses at most the work since the last saved step | Side-by-side beats with a record over 2 MiB start again on fewer threads | **Less than the aim,** after one ordinary crash: the rest of [recovery-13](bugs/recovery-13.md) |
+| the same | On full disks a job deletes its saved step | **Less than the aim,** though status stops showing that step. The other choice is to wait, perhaps for ever |
 | the same | A failed check, a dense rerun, or two machines lost together | None is one crash. A save that may be wrong can't be used, and two copies were promised |
 | Gradients match a reference to 1e-12 | Not one that is 0 but for rounding | No relative bound exists there. values-11 is listed as a bug |
 | Bits are identical across reruns | Not with other `blocks`, `round_steps` or versions | Those are no reruns |
