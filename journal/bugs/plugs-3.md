@@ -12,12 +12,11 @@
 
 **Cost.** None.
 
-**What that left.** The future of an unfinished `submit`, and a `run` after any `submit`, still raised when too few nodes were left. mends-2 was the same remainder.
+**Left.** The future of an unfinished `submit`, and a `run` after any `submit`, still raise when too few nodes are left: `slurm/slurm_future_gives_up_with_one_machine`.
 
-**Second fix.** A `Cluster` that has given out an id keeps a spare node ready beside its leader (`client/spare_node`). It starts when one node is left, has no memory for jobs, and holds the second copies. The cluster is then the same one, so ids, keys, queues and other processes' copies of it all stay as they are. The spare may share the survivor's machine. That is the leader's machine, with which the whole temporary cluster ends in any case.
+mends-2 is the same remainder: since [turns-1](turns-1.md), any `submit` keeps a cluster on its nodes.
 
-**Not built.** Moving the futures to new nodes in Python must keep their ids, keys and order across two clusters, and the last such attempt gave [a wrong answer](turns-1.md). Letting the leader go back to single copies touches the rule of saved steps in some twenty places.
+**A second fix, taken back.** With 7861586d, a `Cluster` that had given out an id started a spare node beside its leader once one node was left, and that spare held the second copies. Both cases then held on a real Slurm.
+But the spare may share the survivor's machine, so a step could be shown as saved while it lay on one machine. That weakens a promise to cure a refusal, so we removed it, and the bug is open.
 
-**Test.** `test_futures_go_on_with_the_last_machine`, `slurm/slurm_future_gives_up_with_one_machine` and `slurm/one_earlier_submit_ends_a_slurm_run`.
-
-**Left.** If the program's `TMPDIR` is in memory there is no spare, and the future raises as before. A cluster that has given out ids does not take back a machine that it has given up.
+**Not built.** Moving the futures to new nodes in Python must keep their ids, keys and order across two clusters, and the last such attempt gave [a wrong answer](turns-1.md). Letting the leader go back to single copies, which are not shown as saved, is the sound cure. It touches the rule of saved steps in some twenty places.

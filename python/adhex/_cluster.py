@@ -139,9 +139,7 @@ class Cluster:
     def _keep_nodes(self, job: Future | None = None) -> None:
         """The caller may get a job's id, which new nodes would give to another job."""
         with self._replacing:
-            if job is None or job._connection is self._connection:
-                self._has_given_ids = True
-                self._connection.keep_a_spare()
+            self._has_given_ids |= job is None or job._connection is self._connection
 
     def _replace_nodes(self, failed: _core.Connection, why_all: str) -> bool:
         """Whether there are new nodes, because `failed` has too few left.

@@ -61,11 +61,6 @@ std::optional<NodeName> Connection::last_survivor() {
   }
 }
 
-void Connection::keep_a_spare() {
-  notice_fork();
-  if (local_) local_->keep_a_spare();
-}
-
 void Connection::close() {
   notice_fork();
   closed_ = true;

@@ -35,9 +35,6 @@ class Connection {
   /// From then on: the node that is left, or an empty name.
   std::optional<NodeName> last_survivor();
 
-  /// See LocalCluster::keep_a_spare().
-  void keep_a_spare();
-
   /// Calls in other threads fail.
   void close();
 

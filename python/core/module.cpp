@@ -328,7 +328,6 @@ void bind_connection(py::module_& module) {
       .def("is_temporary", &Connection::is_temporary)
       .def("can_compute", &Connection::can_compute)
       .def("last_survivor", &Connection::last_survivor)
-      .def("keep_a_spare", &Connection::keep_a_spare)
       .def("fetch", fetch)
       .def("fetch_timeline", fetch_timeline)
       .def("write", write)

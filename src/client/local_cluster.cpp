@@ -7,7 +7,6 @@
 #include "base/fork.hpp"
 #include "client/absences.hpp"
 #include "client/slurm_step.hpp"
-#include "client/spare_node.hpp"
 #include "os/real_host.hpp"
 #include "os/socket.hpp"
 
@@ -51,12 +50,10 @@ struct LocalCluster::Parts {
   ParentOnly our_lifeline{lifeline.writing.get()};
   std::optional<ParentOnly> our_listener;
   std::vector<os::Process> nodes;
-  std::mutex mutex;  ///< For `nodes` and `spare`.
+  std::mutex mutex;  ///< For `nodes`.
   // On Slurm, in place of `nodes`:
   std::unique_ptr<slurm::Step> step;
   std::unique_ptr<Absences> absences;
-  std::filesystem::path program;
-  std::optional<SpareNode> spare;
   std::shared_future<void> leading;
 
   void start_here(const LocalNodes& sized, const os::Address& leader) {
@@ -78,7 +75,6 @@ struct LocalCluster::Parts {
   void start_on_slurm(const LocalNodes& sized, const os::Address& leader,
                       const Patience& patience) {
     remover.emplace(remover_of(folder.root, lifeline.reading));
-    program = sized.program;
     step = slurm::Step::start(sized, patience);
     config = temporary_cluster(leader, step->nodes());
     os::write_config(folder.config(), config);
@@ -111,7 +107,6 @@ LocalCluster::LocalCluster(const LocalNodes& nodes, const StartLeader& start_lea
 }
 
 LocalCluster::~LocalCluster() {
-  parts_->spare.reset();
   if (parts_->step) {
     for (const NodeName& node : ended()) parts_->step->give_up(node);
   }
@@ -142,22 +137,6 @@ std::vector<NodeName> LocalCluster::ended() {
     if (has_ended) names.push_back(name);
   }
   return names;
-}
-
-/// In a folder that is memory, a node without memory could hold no piece.
-void LocalCluster::keep_a_spare() {
-  const std::lock_guard lock(parts_->mutex);
-  if (!parts_->step || parts_->spare || config().single_machine ||
-      os::is_in_memory(parts_->folder.root))
-    return;
-  const auto has_one_left = [this] { return ended().size() + 2 >= config().nodes.size(); };
-  parts_->spare.emplace(config(), parts_->folder, parts_->program, parts_->lifeline.reading,
-                        has_one_left);
-}
-
-bool LocalCluster::has_a_spare() {
-  const std::lock_guard lock(parts_->mutex);
-  return parts_->spare && parts_->spare->is_sound();
 }
 
 void LocalCluster::check_alive() {

@@ -35,10 +35,6 @@ class LocalCluster {
   std::vector<pid_t> pids() const;
   /// The computing nodes that have ended or are lost. Any thread may call this and check_alive().
   std::vector<NodeName> ended();
-  /// From now on, a cluster on Slurm goes on with its last node: see spare_node.hpp.
-  void keep_a_spare();
-  /// Any thread may ask.
-  bool has_a_spare();
   /// Throws what has ended the leader, if anything has.
   void check_alive();
 

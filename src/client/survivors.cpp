@@ -47,8 +47,7 @@ class PortWatch {
 
 Survivors::Survivors(LocalCluster& cluster)
     : nodes_(cluster.config().nodes.begin() + 1, cluster.config().nodes.end()),
-      ended_([&cluster] { return cluster.ended(); }),
-      has_a_spare_([&cluster] { return cluster.has_a_spare(); }) {}
+      ended_([&cluster] { return cluster.ended(); }) {}
 
 Survivors::Survivors(const os::ClusterConfig& cluster)
     : nodes_(cluster.nodes.begin() + (cluster.temporary ? 1 : 0), cluster.nodes.end()),
@@ -58,8 +57,7 @@ Survivors::Survivors(const os::ClusterConfig& cluster)
 
 void Survivors::check_can_compute() const {
   const std::vector<NodeName> lost = ended();
-  const std::size_t needed = has_a_spare_() ? 1 : std::min<std::size_t>(2, nodes_.size());
-  if (nodes_.size() - lost.size() >= needed) return;
+  if (nodes_.size() - lost.size() >= std::min<std::size_t>(2, nodes_.size())) return;
   const auto left = std::ranges::find_if(
       nodes_, [&](const auto& node) { return std::ranges::count(lost, node.name) == 0; });
   throw TooFewNodes(

@@ -31,7 +31,7 @@ class Survivors {
 
   std::vector<NodeName> ended() const { return ended_(); }
 
-  /// Throws TooFewNodes unless two nodes are left, or the only one, or one and a spare.
+  /// Throws TooFewNodes unless two nodes are left, or the only one.
   void check_can_compute() const;
   /// Throws a refused Failure unless any is left.
   void check_any() const;
@@ -39,7 +39,6 @@ class Survivors {
  private:
   std::vector<os::ListedNode> nodes_;  ///< Those that compute.
   std::function<std::vector<NodeName>()> ended_;
-  std::function<bool()> has_a_spare_ = [] { return false; };  ///< Beside `nodes_`.
 };
 
 }  // namespace adhex::client

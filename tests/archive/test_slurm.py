@@ -263,24 +263,6 @@ with adhex.Cluster(slurm=True) as cluster:
     assert "its node has ended" in finish(process).stderr
 
 
-def test_futures_go_on_with_the_last_machine(job, fit, allocation):
-    run = ArchivedRun(fit[0], allocation.folder)
-    allocation.resize(2)
-    process = start_python(f"""import pickle
-with adhex.Cluster(slurm=True, archive='{run.archive}') as cluster:
-    futures = [cluster.submit('{run.job}'), cluster.submit('{job}')]
-    futures[0].write('{run.out}')
-    futures.append(pickle.loads(pickle.dumps(cluster)).submit('{job}'))
-    assert len({{future.result().info['digest'] for future in futures[1:]}}) == 1
-    assert [line['id'] for line in cluster.results()] == ['1', '2', '3']
-""")
-    run.wait_for(process, lambda entry: entry.evaluations >= 2)
-    os.kill(children(tasks_of(process)[1])[0], signal.SIGKILL)
-    assert "its node has ended" in finish(process).stderr
-    assert read_result(run.out)["digest"] == fit[1]["digest"]
-    assert not allocation.scratch()
-
-
 def test_a_notice_that_comes_as_the_result_is_printed_is_passed_on(job, allocation, tmp_path):
     allocation.resize(1)
     words = "run", job, "--slurm", "--archive", tmp_path / "archive", "--out", tmp_path / "out"
