@@ -4,7 +4,7 @@
 [The far edges](band-width.md) were only for whole, even tissue, so a real heart never had them. And a job with signals computed every cell. All figures are a model's counts.
 
 ## Far edges with a mask
-The floor's law holds for a front that slows or stalls too, since such a front lies further from its tail's end. The wait's law does not. So masked and scarred tissue takes the floor, and freezes by [the tail's deadlines](equal-bits.md#how-far-behind), after 24 e-folds.
+The floor's law holds for a front that slows or stalls too, since such a front lies further from its tail's end. The wait's law does not. So masked and scarred tissue takes the floor, and freezes by [the tail's deadlines](equal-bits.md#how-far-behind), after 24 e-folds. [That was too few](bugs/band-stalls.md), so it now keeps the usual back edge.
 A front that then stalls for about 80 ms sends the gradient back to the usual band. The drift's estimate gained the paths' delays and the factor for lingering cells, and the edges are set for a quarter of the drift, to leave room for those.
 
 **One look at the residuals was not enough.** The benchmark's scar lies 7 mm from its site, so after 18 ms its residuals are still 0. They are now looked at again whenever the beat has grown half as old again, while two fifths of the run are left.

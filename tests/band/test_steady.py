@@ -54,7 +54,7 @@ def test_so_they_do_with_a_mask_unless_a_scar_is_dense(scar, narrows, tmp_path):
     run = near_dense(tmp_path, job)
     assert run.info["reruns"] == 0
     assert run.share == Run(tmp_path, job, "--reference").share
-    assert run.share < 0.9 * usual if narrows else run.share == usual
+    assert run.share < 0.92 * usual if narrows else run.share == usual
 
 
 def test_residuals_that_begin_later_narrow_it_from_a_later_look(tmp_path):
@@ -159,3 +159,31 @@ def test_a_random_one_that_begins_far_from_a_fit_keeps_its_bound(seed, tmp_path)
         return size * upstroke * (smooth + random.choice([0, 1]) * random.normal(size=times.shape))
 
     near_dense(tmp_path, recorded(tmp_path, job, residual_of))
+
+
+@pytest.mark.parametrize(
+    ("tau_out", "sigma_l", "first", "period", "neck"),
+    [(10.75, 0.3194, 0, 16, 5), (10.93, 0.2716, 57, 15, 3)],
+)
+def test_a_front_that_stalls_at_necks_keeps_the_bound(
+    tau_out, sigma_l, first, period, neck, tmp_path
+):
+    """It waits for about 15 ms at the mouth of each."""
+    x, y, _ = np.indices((first + 3 * period + 8, 54, 1))
+    np.save(tmp_path / "mask.npy", (y < 2) | ((x - first) % period > neck) | (x < first))
+    stimulus = {"lo": [0, 0, 0], "hi": [3.07, 99, 99], "duration": 2.63, "amplitude": 0.4}
+    job = {
+        "accept": ["all"],
+        "grid": {"spacing": 0.3216, "mask": "mask.npy", "blocks": [1, 1, 1]},
+        "time": {"dt": 0.0753, "steps": 2055},
+        "model": {
+            "tau_in": 0.3764,
+            "tau_out": tau_out,
+            "v_gate": 0.1755,
+            "tau_close": 145,
+            "gate_width": 0.028,
+        },
+        "tissue": {"sigma_l": sigma_l, "sigma_t": 0.35},
+        "beat": [{"stimulus": [stimulus]}],
+    }
+    near_dense(tmp_path, recorded(tmp_path, job, lambda times: 4.5 + times / 5))

@@ -264,12 +264,12 @@ BandWidth width_for(const Problem& problem, const TissueSizes& tissue) {
     width.far = front->edges(slack * far_delay / run);
   } else if (width.usual.is_wary && contrast_of(tissue) <= densest_scar) {
     // A front that is slow or stalls lies further from its tail's end, so the floor's law holds.
-    // That of the wait does not, so the tail is the yardstick, as in the usual band.
+    // That of the wait does not, and a stall amplifies what frozen tiles leave out. So the back
+    // edge is the usual one: see journal/bugs/band-stalls.md.
     constexpr double folds = 24;
     const double floor = front->edges(share_of_far_delay(problem, tissue) * far_delay / run).floor;
-    width.far = {.floor = std::min(floor, band_of(problem).value().peak.value() * exp(-folds)),
-                 .wait = folds * width.pace.fold_time,
-                 .is_wary = true};
+    width.far = width.usual;
+    width.far.floor = std::min(floor, band_of(problem).value().peak.value() * exp(-folds));
   }
   return width;
 }

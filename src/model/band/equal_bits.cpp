@@ -23,8 +23,8 @@ constexpr double folds_of_a_stall = 4;
 constexpr double spare_folds = 9.2;
 /// Of the tail. They screen a front that stalls as well as the declared lengths do.
 constexpr double least_folds = 30;
-/// With these, a frozen tile moves a voltage by no more than the far edges' drift does.
-constexpr double folds_to_the_drift = 23;
+/// With these, a frozen tile moves even a stalled front by no more than the far edges' drift.
+constexpr double folds_to_the_drift = 29;
 /// The share of the way from a front to the frozen tiles that must have the coarse grain.
 constexpr double coarse_share = 0.6;
 /// In upstrokes. No plateau is followed for longer.
