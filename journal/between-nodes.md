@@ -129,7 +129,7 @@ We kept the 8 s as the evidence that a move needs, and gave the move its true pr
 Only the last one moved, for machines under 55%. The leader's log showed why: two or three other machines are nearly as slow, so the promised gain hovers between 0.05 and 0.15, and the evidence starts again whenever it falls under 0.1. The planted machine cost the jobs on 17 little more than their usual noise.
 
 ### The silent link
-No link was called cut in these runs, which had about 950 starts of an epoch on a node. Reading the code gave no way for a sound new link to stay silent for 3.4 s. It is still untraced.
+No link was called cut in these runs, which had about 950 starts of an epoch on a node. Nor was any in 22 minutes on 999 machines. Reading the code gave no way for a sound new link to stay silent for 3.4 s. It is still untraced.
 
 ### Machines of one core
 The job is the stand-in in 4 x 4 x 4 blocks, which are the full run's. Users' jobs ran side by side, and the first got the quickest machines.

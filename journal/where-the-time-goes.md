@@ -159,6 +159,25 @@ The buckets are 12.8 s, so a shorter tail would not show.
 **The machines wait for over two thirds of the time, and first for whichever block is wholly awake.** A machine with one block has nothing to balance that with: the mean machine is busy for a third of the time, and the busiest for 70 to 95%. More blocks would let the search balance them, but a job's bits depend on its blocks, so the cluster can't choose them.
 The job moved three times, for 14 s in all, and 0.5.0's four times, for 43 s. One machine cost 0.5.0 83 s, which is more than the whole gain. The mean kernel took 40.9 s for 37.4. Ghosts were 457 GB for 404, and saves 268 for 465.
 
+## 17 machines, with the release's code: 45125f6e
+The question was what the release gives beside 0.5.0. Three groups of 17 machines each ran both builds: a lone first job of the stand-in, and then one job from each user. The new build had eight users, and 0.5.0 four, since it runs two jobs at a time. The machines were much slower than at d480eb97.
+
+| group, and which ran first | lone job, s | gradients an hour | back after a kill, s |
+|---|---|---|---|
+| A: the new build | 131.3 to 109.9 | 36.6 to 41.7 | 7.4 |
+| B: 0.5.0 | 138.3 to 122.7 | 28.5 to 40.0 | 15.0 |
+| C: the new build | 121.8 to 118.4 | 34.8 to 39.2 | 12.8 |
+| times as fast, by the medians | 1.11 | **1.15** | |
+| the worst group | 1.03 | 1.13 | |
+| the target | 1.6 | 2.5 | 3 |
+
+Each cell has 0.5.0's figure and then the new one. Each build had one digest for each seed, and every lone job moved once or twice. Only the new build's users had a node killed, in the reverse pass of a job on six machines, and it returned 15 s later.
+Of the 86 to 92 s between two gradients, the mean thread was in the kernel for 42, and had other work for 10. Three jobs ran at a time, so the third round of a wave of eight leaves machines underused.
+
+The gain is below the 1.30 of d480eb97. The kill, the other number of users and the machines all differ, so we can't say which lowered it. Gradients from Python were not timed again.
+
+A lone stand-in on four machines, with the first build that had tapered segments, recomputed once and took 293 s. Its kernel's time suggests that the plan was lean.
+
 ## One host of 32 cores
 A model timed these against 0.5.0 on idle Zen 3 guests, in turns. Every target is missed.
 
@@ -204,7 +223,7 @@ A gradient on 256 x 256 x 2 cells took 2.6 to 4.3 times as long as on 2 x 256 x 
 ## What stands in the way
 - **The kernel alone is four times the limit, and no faster than 0.5.0's.** A lone full run has the mean thread in it for 45 of 171 s, at 8.3 ns for each cell-step of any pass. We had guessed that the units would give 1.5 and a lean kernel the rest, but [the lean kernel is no faster](lean-kernel.md).
 - **So the users' target is out of reach even with no wait.** Of the 168 s between two of their gradients, the mean thread is in the kernel for 62, and has other work for 18. That would be 2.3 times 0.5.0's rate. On 17 machines, at d480eb97, the same count gave 2.0.
-- **One seed in four runs its band twice,** and so costs 2.2 times the cell-steps. Only the full size has shown it.
+- **A seed that runs its band twice** costs 2.2 times the cell-steps. Seed 3 [no longer did](thousand-machines.md#eight-users) at fb30c3d3.
 - **On one host, the kernel is two thirds to four fifths of the time,** and about a tenth slower for each cell-step than 0.5.0's. Polling is most of the rest.
 - **The slab computes 0.36 to 0.43 of its cells.** The limit above takes that as given. Fewer cell-steps would lower both.
 - **A unit's jobs are uneven.** In one wave they took 137, 157 and 198 s. The slowest was probably the one on five machines, which recomputes more. Jobs were also restarted four to nine times in a wave, to shrink, grow or give up a turn.
