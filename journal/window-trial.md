@@ -83,3 +83,7 @@ The new lead then failed a test whose window had only two open edges. Nobody had
 No twin's field changed, and as many said "Converged".
 
 **Left.** One open edge can still be missed. In one such sheet the residuals at all walls together seemed to rule a window out, so no trial began. In another the trial lost, probably for the true walls that it opened too. The first check should also go edge by edge, and a lost trial should be repeated with only its likeliest edge.
+
+## Fewer blurs
+The trial by edges blurred each wall three times, both to find its promise and to take its lead off: 26 blurs for a beat on a sheet, with no save between. A simulated fit in `Archives.ALastingClusterTakesLostInputsAndALostIterationFromIt` then went 346 s without a save, for 126 before, and missed that test's hour.
+A blur is linear, and its own transpose. So the promises now come from the blurred residuals, and the open edges are added up before they are blurred. That makes 10 blurs, and the gap is 152 s. Only rounding changes, so the figures above were not measured again.

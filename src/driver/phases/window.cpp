@@ -10,6 +10,7 @@
 //
 // Unless the recordings rule the window out, the fit is trusted only where the two agree.
 #include <cmath>
+#include <functional>
 
 #include "driver/phases/checks.hpp"
 #include "driver/phases/edges.hpp"
@@ -46,6 +47,9 @@ const std::string gained_name = "window.lead";
 const std::string slowness_name = "window.slowness";
 const std::string head_on_name = "window.head_on";
 const std::string grazing_name = "window.grazing";
+const std::string head_on_lead_name = "window.head_on_lead";
+const std::string grazing_lead_name = "window.grazing_lead";
+const std::string cosine_name = "window.cosine";
 const std::string scratch_name = "window.scratch";
 
 /// For each input with recorded times, the register that has them without the lead.
@@ -81,24 +85,35 @@ Routine find_slowness(const Fitted& fitted, int beat, double& usual) {
       Combine{slowness_name, {{1 - least_share, slowness_name}}, least_share * usual});
 }
 
-/// Adds what the beat's fronts gain before an edge, in ms. It follows find_slowness().
-void add_lead(const Edge& edge, int beat, double usual_slowness, Ops& ops) {
-  if (usual_slowness == 0) return;
-  ops.emplace_back(fit::TakeSlopes{model::activation_name(beat), edge.axis, head_on_name});
-  add_blur(head_on_name, approach_width, ops);
-  edge.add_within(1, grazing_name, ops);
-  // The cosine between the front's way and the wall's normal shares the wall between the two.
-  ops.insert(ops.end(), {Pair{head_on_name, Pair::quotient, head_on_name, slowness_name},
-                         Combine{head_on_name, {{1.0 * edge.side, head_on_name}}},
-                         Map{Map::share, head_on_name},
-                         Pair{head_on_name, Pair::product, head_on_name, grazing_name},
-                         Combine{grazing_name, {{1, grazing_name}, {-1, head_on_name}}}});
+/// For each edge in turn, writes its wall's area in each volume, and calls `use`. The cosine
+/// between the front's way and the wall's normal shares that area between `head_on_name` and
+/// `grazing_name`. It follows find_slowness().
+void add_walls(const std::vector<Edge>& edges, int beat, Ops& ops,
+               const std::function<void()>& use) {
+  int axis = -1;
+  for (const Edge& edge : edges) {
+    if (std::exchange(axis, edge.axis) != edge.axis) {
+      ops.emplace_back(fit::TakeSlopes{model::activation_name(beat), axis, cosine_name});
+      add_blur(cosine_name, approach_width, ops);
+      ops.emplace_back(Pair{cosine_name, Pair::quotient, cosine_name, slowness_name});
+    }
+    edge.add_within(1, grazing_name, ops);
+    ops.insert(ops.end(), {Combine{grazing_name, {{1 / edge.spacing, grazing_name}}},
+                           Combine{head_on_name, {{1.0 * edge.side, cosine_name}}},
+                           Map{Map::share, head_on_name},
+                           Pair{head_on_name, Pair::product, head_on_name, grazing_name},
+                           Combine{grazing_name, {{1, grazing_name}, {-1, head_on_name}}}});
+    use();
+  }
+}
+
+/// Turns walls' areas, in the two leads' registers, into the ms that fronts gain before them.
+void add_spreading(double usual_slowness, Ops& ops) {
   for (const auto& [name, reach] :
-       {std::pair(head_on_name, head_on_reach), std::pair(grazing_name, grazing_reach)}) {
+       {std::pair(head_on_lead_name, head_on_reach), std::pair(grazing_lead_name, grazing_reach)}) {
     const double width = reach / usual_slowness;
     add_blur(name, width, ops);
-    ops.emplace_back(
-        Combine{gained_name, {{1, gained_name}, {lead_of_area * width / edge.spacing, name}}});
+    ops.emplace_back(Combine{name, {{lead_of_area * width, name}}});
   }
 }
 
@@ -110,19 +125,35 @@ Routine find_promises(const Fitted& fitted, const std::vector<Edge>& edges, Valu
     if (of.kind != model::Output::times || !(loss > 0)) continue;
     double usual = 0;
     co_await find_slowness(fitted, of.beat, usual);
-    sweep::Weigh weigh = fitted.weighing(of, scratch_name);
+    if (usual == 0) continue;
+    // A blur is its own transpose. So we spread the residuals once, in place of each edge's wall.
+    sweep::Weigh weigh = fitted.weighing(of, head_on_lead_name);
     weigh.by_residual = true;
-    Ops ops{weigh};
-    for (const Edge& edge : edges) {
-      ops.emplace_back(Combine{gained_name});
-      add_lead(edge, of.beat, usual, ops);
-      ops.emplace_back(fit::SumRegions{scratch_name, 0, gained_name});
-    }
+    Ops ops{weigh, fit::Copy{head_on_lead_name, grazing_lead_name}};
+    add_spreading(usual, ops);
+    add_walls(edges, of.beat, ops, [&ops] {
+      ops.insert(ops.end(), {fit::SumRegions{head_on_name, 0, head_on_lead_name},
+                             fit::SumRegions{grazing_name, 0, grazing_lead_name}});
+    });
     Values sums;
     co_await fitted.fit.add_up(std::move(ops), sums);
     for (std::size_t i = 0; i < edges.size(); ++i)
-      promises[i] -= sums[2 * i] / loss * fitted.freedom().points;
+      promises[i] -= (sums[4 * i] + sums[4 * i + 2]) / loss * fitted.freedom().points;
   }
+}
+
+/// Writes what the beat's fronts gain before the open edges, in ms. It follows find_slowness().
+void add_lead(const std::vector<Edge>& open, int beat, double usual_slowness, Ops& ops) {
+  ops.insert(ops.end(), {Combine{head_on_lead_name}, Combine{grazing_lead_name}});
+  if (usual_slowness > 0) {
+    add_walls(open, beat, ops, [&ops] {
+      ops.insert(ops.end(),
+                 {Combine{head_on_lead_name, {{1, head_on_lead_name}, {1, head_on_name}}},
+                  Combine{grazing_lead_name, {{1, grazing_lead_name}, {1, grazing_name}}}});
+    });
+    add_spreading(usual_slowness, ops);
+  }
+  ops.emplace_back(Combine{gained_name, {{1, head_on_lead_name}, {1, grazing_lead_name}}});
 }
 
 /// Those that the trial opens. A true wall among them would rule the open ones out with it.
@@ -143,8 +174,8 @@ Routine take_leads_off(const Fitted& fitted, const std::vector<Edge>& open) {
     if (of.kind != model::Output::times) continue;
     double usual = 0;
     co_await find_slowness(fitted, of.beat, usual);
-    Ops ops{Combine{gained_name}};
-    for (const Edge& edge : open) add_lead(edge, of.beat, usual, ops);
+    Ops ops;
+    add_lead(open, of.beat, usual, ops);
     const model::Beat& beat = fitted.problem.beats[of.beat];
     const std::string& into = names.at(observable(of.kind).input_names(beat, of.beat).front());
     ops.emplace_back(sweep::ShiftTimes{of.beat, gained_name, into});
@@ -266,7 +297,8 @@ Routine end_checks(Fit& fit) {
     if (trusted.front() > 0) co_await find_doubted_edges(fitted, open);
     if (!open.empty()) co_await take_leads_off(fitted, open);
     fit.ops.emplace_back(
-        fit::Drop{{gained_name, slowness_name, scratch_name, head_on_name, grazing_name}});
+        fit::Drop{{gained_name, slowness_name, scratch_name, head_on_name, grazing_name,
+                   head_on_lead_name, grazing_lead_name, cosine_name}});
     if (!open.empty()) {
       put_checked_trust_by(fit, all_checks());
       co_return fit.become(saves::TryingWindow{});
