@@ -77,3 +77,5 @@ A model that had made none of these changes read each beside the product's chang
 | Three strips with a level top are no longer refused | The onset must now be right by itself, but the beat was **no longer compared.** It is again, with `--onset` |
 | Spikes with a slow tail are no longer refused | They had **wider limits** than other spikes, and did not need them. They now have an error under 0.05, and may not begin early |
 | The pulse that needs `--paced` is 1.5 mV, and not 4 | The old pulse is now removed unasked, within its old limit. `--paced no` had a **lower limit,** so its old check is back on the old pulse |
+| `test_so_they_do_with_a_mask_unless_a_scar_is_dense` wanted a saving of 8% of the cells, and not 10% | **Weaker,** in speed only. The old saving needed the near back edge that gave a wrong answer. The count is exact and is 9.5%, so it now wants 9% |
+| `test_futures_go_on_with_the_last_machine` is removed | Right. It came and went with a fix that showed steps as saved on one machine. [plugs-3](bugs/plugs-3.md) is open again, with both its cases |

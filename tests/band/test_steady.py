@@ -54,7 +54,7 @@ def test_so_they_do_with_a_mask_unless_a_scar_is_dense(scar, narrows, tmp_path):
     run = near_dense(tmp_path, job)
     assert run.info["reruns"] == 0
     assert run.share == Run(tmp_path, job, "--reference").share
-    assert run.share < 0.92 * usual if narrows else run.share == usual
+    assert run.share < 0.91 * usual if narrows else run.share == usual
 
 
 def test_residuals_that_begin_later_narrow_it_from_a_later_look(tmp_path):
