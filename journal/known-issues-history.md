@@ -65,3 +65,7 @@ These findings have no case yet:
 - Jobs in pairs were no faster than one at a time on 16 machines.
 
 `journal/leads-*.md` lists suspicions that nobody has settled.
+
+## The long cases before 0.6.0
+- remnants-8's case now holds: the verdict names the weak site, and nothing has trust. Nobody set out to cure it, and we did not find which change did, nor try other such sheets.
+- `fits/one_trace_makes_all_regions_trusted` trusts no false region, but also wants some region's trust over 0.4. The rivals of the anisotropy halve that trust, as they did at 8b3b0c45. We left the case as it is, and listed it as rivals-1.
