@@ -165,6 +165,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [A fit's trust](trust.md)
 - [Trust counts what the other fields could explain](marginal-trust.md)
 - [A recording lends trust only where it sees](earned-trust.md)
+- [Distant electrodes lend no nearness](faint-nearness.md)
 - [The weight of a fit to traces](trace-weight.md)
 - [No step loses a front](keeping-the-front.md)
 - [Advice that helps, and what `smoothness` means](advice.md)

@@ -25,6 +25,9 @@ constexpr double point_worth = 2;
 /// mm: the deviation over which an electrogram places a front, and the points that it is worth.
 constexpr double hearing = 2;
 constexpr double electrode_worth = 3;
+/// The points within reach that a beat's electrodes must be worth before they place anything. All
+/// of an ECG's are worth less: see journal/faint-nearness.md.
+constexpr double faint_points = 0.1;
 /// mm: that over which neighbours repolarise together.
 constexpr double coupling = 2;
 /// ms^2: the variance of the activation times of a region that sets half of its own duration.
@@ -270,6 +273,12 @@ void Trust::add_hearing(const std::string& density, AnyOps& ops) const {
   ops.emplace_back(Combine{solution_name, {{worth, density}}});
   ops.emplace_back(Blur{hearing});
   ops.emplace_back(Copy{solution_name, density});
+}
+
+void Trust::drop_faint_hearing(const std::string& density, AnyOps& ops) const {
+  if (settings_.regions > 0) return;
+  ops.insert(ops.end(), {Combine{density, {{1, density}}, -faint_points / cells_in(reach_)},
+                         Map{Map::share, density}});
 }
 
 // For two equal fronts, 1 - |M|^2 / trace(M)^2 is half the square of the sine between them.

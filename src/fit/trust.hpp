@@ -86,6 +86,9 @@ class Trust {
   double cells_heard() const;
   /// Turns a register with the electrodes in each cell into the points that they are worth.
   void add_hearing(const std::string& density, AnyOps& ops) const;
+  /// Takes from those what distant electrodes give. Tissue that is well seen has all but a half, so
+  /// the faintest nearness would lift it over that, and it would pass for placed.
+  void drop_faint_hearing(const std::string& density, AnyOps& ops) const;
   /// Keeps a fibre's nearness only where fronts cross. Its own_product_names() have the products of
   /// their directions, and are dropped.
   static void add_crossing(const Unknown& fibre, AnyOps& ops);

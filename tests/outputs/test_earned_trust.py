@@ -103,6 +103,20 @@ def test_an_ecg_places_no_patch_but_settles_a_lone_region(local):
     assert local.run(fit_of(beat, "scale", job=job, regions=whole))["trust"].min() > 0.9
 
 
+def test_a_clean_ecg_sees_a_scar_but_stays_under_half_the_trust(local):
+    positions = [[x, y, 20] for x in (0, 12, 24) for y in (-5, 5, 15)]
+    job = JOB.replace(
+        signals={"positions": positions}, time={"duration": 64, "trace_interval": 0.8}, beat=[BEAT]
+    )
+    scale = np.where(np.linalg.norm(PLACES - [14, 5, 0], axis=-1) < 2.5, 0.5, 1)
+    scarred = job.replace(tissue={"sigma_l": 0.6 * scale, "sigma_t": 0.4 * scale})
+    clean = local.run(scarred).signals()
+    beat = {"observed_signals": noisy(clean, 0.005 * clean.std())}
+    stated = {"signal_offset": 0, "signal_filter": "none"}
+    trust = local.run(fit_of(beat | stated, "scale", job=job))["trust"]
+    assert 0.4 < np.median(trust) <= trust.max() < 0.5
+
+
 @pytest.mark.parametrize("height", [1, 90])
 def test_only_near_electrodes_place_a_patch_in_small_tissue(local, height):
     positions = [[x * height + 4, y * height + 4, height] for x in (-2, 0, 2) for y in (-2, 0, 2)]

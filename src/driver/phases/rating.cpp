@@ -89,6 +89,7 @@ class Rating : public TrustPhase {
  private:
   Routine count_electrodes(int beat, std::string into, Ops& ops);
   Routine add_density(Recording of, double worth, bool coarse, Ops& ops);
+  Routine add_placing_density(Recording of, Ops& ops);
   Routine add_signatures(fit::AddSignatures op, Ops& ops);
   /// The fields that only conduct, if the probes would wrongly tell them apart by one front.
   std::vector<fit::Unknown> rivals() const;
@@ -223,6 +224,21 @@ Routine Rating::add_density(Recording of, double worth, bool coarse, Ops& ops) {
   ops.insert(ops.end(), {add_multiple(density_name, worth, own), fit::Drop{{own}}});
 }
 
+/// Adds only those of its points that tell where a change lies.
+Routine Rating::add_placing_density(Recording of, Ops& ops) {
+  if (of.kind != model::Output::signals) {
+    co_await add_density(of, 1, probes_.coarse, ops);
+    co_return;
+  }
+  const std::string own = density_name + ".own";
+  ops.emplace_back(fit::Combine{own});
+  co_await count_electrodes(of.beat, own, ops);
+  fit::AnyOps lowering;
+  trust().drop_faint_hearing(own, lowering);
+  add_all(lowering, ops);
+  ops.insert(ops.end(), {add_multiple(density_name, 1, own), fit::Drop{{own}}});
+}
+
 /// A beat counts in a cell by its points nearby, over the square of their noise.
 Routine Rating::add_signatures(fit::AddSignatures op, Ops& ops) {
   const std::vector<Recording> recorded = fitted_.recordings();
@@ -280,7 +296,7 @@ Routine Rating::add_nearness(fit::Phase phase, Ops& ops) {
   ops.emplace_back(fit::Combine{density_name, {}, is_all_near ? 1.0 : 0.0});
   if (!is_all_near && !fitted_.has_too_few_points()) {
     for (const Recording& of : fitted_.recordings()) {
-      if (of.shows(phase)) co_await add_density(of, 1, probes_.coarse, ops);
+      if (of.shows(phase)) co_await add_placing_density(of, ops);
     }
     co_await turn_density_to_nearness(ops);
   }
