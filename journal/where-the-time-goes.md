@@ -217,6 +217,16 @@ The kernel's part alone is over what the targets allow: 14.2 s for 12.1, 14.9 fo
 The builds' gradients differ by 9e-15 for the ventricles and 2e-14 for the slab. **Near a fit they differ by 1.0e-12 and 1.6e-12,** for the two fields, which is over the tolerance of `bench/versus_build.py`. At e83b2499 it was 5.5e-13 and 9.0e-13.
 The sleeping tiles are not the cause: this build's dense run (99 s) is within 2.8e-15 of its default run. So it lies between the two builds' dense gradients, probably in rounding. Which is nearer to the exact gradient was not measured.
 
+### The ventricles, before and after the fix of stalled fronts
+[The fix](bugs/band-stalls.md) makes masked tissue compute more far from a fit, so the ventricles were timed again. Each row ran on its own guest.
+
+| commit | roofline | seconds | 0.5.0's seconds | times as fast | worst pair |
+|---|---|---|---|---|---|
+| d30c091e, before | 6.5 | 23.1, 20.6, 20.8 | 35.2, 32.4, 33.5 | 1.62 | 1.52 |
+| 9cd15029, after | 6.7 | 23.10, 23.17, 21.75 | 36.28, 35.33, 34.22 | 1.53 | 1.53 |
+
+The job now has 1.95e10 cell-steps, which is 3% more than at 60d35368. The gain fell by 6%, but the fix was not timed alone, and 0.5.0 was also 5% slower on the second guest. There each build gave one digest, and their results agree to 9e-15.
+
 ### Slow inputs, in 0.3.0
 A gradient on 256 x 256 x 2 cells took 2.6 to 4.3 times as long as on 2 x 256 x 256, and with four layers 2.0 times. An acoustic gradient on 48 x 48 x 48 cells took 11.0 s with 2,304 receivers between cells, and 0.86 s with them on cells.
 
