@@ -113,3 +113,6 @@ The process's widths hardly matter: halving them gave 2.0 to 2.1%. Without the b
 - **Wrong guess: that the ST segment gives the level of rest.** Alone, that asked about 27 of 144 real records, whose atria shift the PR and ST segments alike.
 - **Wrong guess: that any removed pulse is a stimulus.** Noise in a real flutter then put the onset 98 ms early.
 - The first waves that are still cut off mostly begin before the last T wave has ended. The leads then never rest, and a T wave with a longer fall gives the same strip. The beats that are over 10% off have the right onset, but their baseline lies on that T wave.
+
+## One thread
+Separating spikes from the heart inverts many small matrices. We had tried it only with one thread for BLAS. With the default of 32, on a busy machine, the tests of paced strips ran for over half an hour. The command now limits BLAS to one thread.

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
+from threadpoolctl import threadpool_limits
 
 from ._ecg_beats import Hints, median_beat
 from ._ecg_electrodes import check_electrodes
@@ -47,7 +48,8 @@ def _parser() -> argparse.ArgumentParser:
 def _write_beat(options: argparse.Namespace) -> None:
     if options.out.suffix != ".csv" or options.lead_in < 0:
         raise BadInputError("--out must end in .csv, and --lead-in can't be negative")
-    with new_files(options.out) as (draft,):
+    # The matrices are small. On a busy machine, threads that share one wait for each other.
+    with new_files(options.out) as (draft,), threadpool_limits(1):
         strip = read_strip(options)
         like, onset = (
             None if at is None else at - strip.start for at in (options.like, options.onset)
