@@ -328,3 +328,33 @@ Models who wrote none of it ran the load with faults on three new seeds, on 2aef
 An earlier run had shown a lost result as done. We deleted all copies of one piece of each of 24 results, on a busy machine, and each showed as refused at once.
 The simulator then showed it as soon as one more node fell silent. The leader looks again at each `status`, and a look that could not ask every node withdrew the verdict. Now only a copy that is found does (`FourMachines.ALostResultShowsAsRefusedUntilACopyReturns`).
 That run's logs are gone, so we can't show that a starved node was the cause there. A new leader still starts with no verdicts, and has none while a node is silent. `result` then waits for that node too.
+
+## Before release 0.6.0
+A model that wrote none of the code ran three new seeds on 1849d9cc, once each. Six nodes shared six or seven cores, and other work starved those while the main load's faults ran.
+Each seed also ran five users' banded gradients of 1.1 and 1.6 million cells, beside small jobs, on nodes of 480 MiB. Those took two or three nodes each, and took turns.
+
+| seed | 80605 | 80614 | 80626 |
+|---|---|---|---|
+| cluster | an archive | two zones | three zones |
+| main load: jobs; faults | 244; 36 | 232; 32 | 223; 12 |
+| downloads compared, all with the undisturbed bits | 538 | 432 | 697 |
+| results with a predicted map; with samples or their intervals | 42; 7 | 56; 7 | 42; 15 |
+| large load: jobs, five of them large; faults | 160; 29 | 100; 28 | 116; 20 |
+| downloads compared, all with the undisturbed bits | 435 | 349 | 372 |
+| turns and resizes | 9 | 15 | 15 |
+
+Nothing was lost, and no answer was wrong. These were flagged:
+
+| flag | seed | cause |
+|---|---|---|
+| a step was shown as saved while two frames lay in one zone | 80614 | The judge's. The step was 480, and the frames were of steps 500 and 600. The leader had held the step back until all that it needed was in both zones. The judge now leaves out items of later saves |
+| a stopped fit had a history that the whole fit lacks | 80605, 80614 | The judge's. A fit of durations ends with a row `result`. Both had the history and the files of an undisturbed fit that was stopped there |
+| a new job took over a minute after a zone was lost, or three nodes left with notice | 80626, 80614 | A delay, and still flagged. It took 144 s and 77 s, behind the small jobs of its own user, who is the busiest. Over 30 other jobs were released in each of those minutes |
+| a job gave its turn at step 2,924 in reverse, with 2,928 saved | 80614, large | The product's, and still flagged. It lost one round of four steps, where the manual says that a turn loses no work |
+
+The two corrections of the judge have had no second reader. The verdicts are the same whether or not the judge sees the files that an old disk brings back.
+
+**The earlier alarm** was a step shown with four pieces on one machine, 10 s after a zone was lost. It was probably the judge's too, which counted pieces that the step does not need. Its record is lost, so that is not shown, and it stays a known issue.
+Reading `second_copies.cpp` and `epochs.cpp` found no way to show a step with one copy once the loss is noticed. It left one suspicion, which no run has shown. A writer counts zones by its own view, and the leader trusts every write of an epoch that began after a second zone returned. So a node whose view lags might put both copies on two machines of one zone.
+
+Not tested: the loss of one of two zones, a long stall, a turn that ends after five minutes, the trials at rest (scrubbing, lost results, restoring a backup, TLS), and e4a7886a's change to an ECG's trust.
