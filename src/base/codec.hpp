@@ -5,6 +5,7 @@
 #include <msgpack.hpp>
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <type_traits>
@@ -23,11 +24,27 @@ inline const Bytes*& source() {
   return bytes;
 }
 
+/// The number under which a variant's alternative is encoded. That is its place, unless it states a
+/// `stored_number`. Alternatives that all state one may be reordered, and have others put between.
+template <class Alternative>
+constexpr std::size_t number_of(std::size_t place) {
+  if constexpr (requires { Alternative::stored_number; }) return Alternative::stored_number;
+  return place;
+}
+
+template <class... Ts>
+constexpr bool have_distinct_numbers() {
+  std::size_t place = 0;
+  std::array numbers{number_of<Ts>(place++)...};
+  std::ranges::sort(numbers);
+  return std::ranges::adjacent_find(numbers) == numbers.end();
+}
+
 template <std::size_t index = 0, class Variant>
 void convert_alternative(std::size_t wanted, const msgpack::object& object, Variant& variant) {
   if constexpr (index == std::variant_size_v<Variant>) {
     throw msgpack::type_error();
-  } else if (wanted == index) {
+  } else if (wanted == number_of<std::variant_alternative_t<index, Variant>>(index)) {
     object.convert(variant.template emplace<index>());
   } else {
     convert_alternative<index + 1>(wanted, object, variant);
@@ -126,8 +143,11 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
   struct pack<std::variant<Ts...>> {
     template <class Stream>
     packer<Stream>& operator()(packer<Stream>& out, const std::variant<Ts...>& value) const {
-      out.pack_array(2).pack(value.index());
-      std::visit([&](const auto& alternative) { out.pack(alternative); }, value);
+      static_assert(adhex::codec_detail::have_distinct_numbers<Ts...>());
+      const auto pack_one = [&]<class T>(const T& alternative) {
+        out.pack_array(2).pack(adhex::codec_detail::number_of<T>(value.index())).pack(alternative);
+      };
+      std::visit(pack_one, value);
       return out;
     }
   };

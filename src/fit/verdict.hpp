@@ -9,24 +9,25 @@
 
 namespace adhex::fit {
 
-/// What a check looks at. They are in the order of a fit's phases.
+/// What a check looks at. Saves and results hold these numbers, so a new concern takes an unused
+/// one.
 enum class Concern : std::uint8_t {
-  earlier_release,  ///< All that such a one had written.
-  residuals,
-  search,
-  start,
-  signal_clock,
-  weak_site,
-  moved_site,  ///< The first of those that are found with the trust, or after it.
-  direction,
-  dropped_site,
-  few_points,
-  rim,
-  rival,
-  flattened_patch,
-  level_of_durations,
-  overhang,
-  error_bars,
+  earlier_release = 0,  ///< All that such a one had written.
+  residuals = 1,
+  search = 2,
+  start = 3,
+  signal_clock = 4,
+  weak_site = 5,
+  moved_site = 6,
+  direction = 7,
+  dropped_site = 8,
+  few_points = 9,
+  rim = 10,
+  rival = 11,
+  flattened_patch = 12,
+  level_of_durations = 13,
+  overhang = 14,
+  error_bars = 15,
 };
 
 struct Verdict {

@@ -1,8 +1,21 @@
 #include "saves/before_trust.hpp"
 
+#include <algorithm>
+#include <array>
+
 #include "sweep/ops.hpp"
 
 namespace adhex::saves {
+namespace {
+
+/// The other concerns are found with the trust or after it, and so will be found again.
+bool precedes_trust(fit::Concern concern) {
+  using enum fit::Concern;
+  constexpr std::array earlier{earlier_release, residuals, search, start, signal_clock, weak_site};
+  return std::ranges::count(earlier, concern) > 0;
+}
+
+}  // namespace
 
 Progress before_trust(Progress progress) {
   JobState state = decode_state(progress.state);
@@ -12,9 +25,8 @@ Progress before_trust(Progress progress) {
     return progress;
   if (!fit.is_in<SuspectingSites>()) fit.phase = Probing{};
   fit.steps_of_trust = 0;
-  std::erase_if(fit.ending->verdict.notes, [](const fit::Verdict::Note& note) {
-    return note.concern >= fit::Concern::moved_site;
-  });
+  std::erase_if(fit.ending->verdict.notes,
+                [](const fit::Verdict::Note& note) { return !precedes_trust(note.concern); });
   state.left_out = {};
   progress.state = encode_state(state);
   std::vector<std::string> names{sweep::Plant::recorded_name};

@@ -75,14 +75,16 @@ struct Ensemble {
   ADHEX_FIELDS(textures, members, skew)
 };
 
-// The phases, in their order.
+// The phases, in their order. Saves hold their numbers, so a new phase takes an unused one.
 
 struct Starting {
+  static constexpr std::size_t stored_number = 0;
   ADHEX_FIELDS()
 };
 
 /// From one of the fit's starts: see fit/starts.hpp.
 struct Searching {
+  static constexpr std::size_t stored_number = 1;
   OwnSearch search;
   std::vector<fit::Tried> tried;
   std::optional<Ending> best;  ///< Of those.
@@ -91,7 +93,8 @@ struct Searching {
 
 /// Searches again with another reading of the signals.
 struct TryingSignals {
-  enum class Doubt : std::uint8_t { offsets, direction, filter };
+  static constexpr std::size_t stored_number = 2;
+  enum class Doubt : std::uint8_t { offsets = 0, direction = 1, filter = 2 };
   OwnSearch search;
   Doubt doubt = Doubt::offsets;  ///< What this search puts to the test.
   SignalReading reading;
@@ -103,17 +106,20 @@ struct TryingSignals {
 
 /// Decides which stimuli need a trial.
 struct SuspectingSites {
+  static constexpr std::size_t stored_number = 3;
   ADHEX_FIELDS()
 };
 
 /// Runs the fitted tissue with these stimuli halved.
 struct HalvingSites {
+  static constexpr std::size_t stored_number = 4;
   std::vector<SiteNumber> sites;
   ADHEX_FIELDS(sites)
 };
 
 /// Searches again with these stimuli doubled.
 struct DoublingSites {
+  static constexpr std::size_t stored_number = 5;
   std::vector<SiteNumber> sites;
   Bytes optimiser;
   ADHEX_FIELDS(sites, optimiser)
@@ -121,24 +127,39 @@ struct DoublingSites {
 
 /// Runs the gradients from which the trust is found.
 struct Probing {
+  static constexpr std::size_t stored_number = 6;
   int probes = 0;  ///< Finished ones.
   ADHEX_FIELDS(probes)
 };
 
 /// Turns the probes' sums into the trust.
 struct Rating {
+  static constexpr std::size_t stored_number = 7;
   ADHEX_FIELDS()
+};
+
+/// Saves hold these numbers. driver/phases/checking.cpp has the order in which the checks run.
+enum class FitCheck : std::uint8_t {
+  rims = 0,
+  walls = 1,
+  rivals = 2,
+  flattened_patches = 3,
+  level_of_durations = 4,
+  overhangs = 5,
+  none_left = 6,
 };
 
 /// Lowers the trust where the result may have another cause than the tissue.
 struct Checking {
-  int checks = 0;  ///< Finished ones.
-  ADHEX_FIELDS(checks)
+  static constexpr std::size_t stored_number = 8;
+  FitCheck next = FitCheck::rims;
+  ADHEX_FIELDS(next)
 };
 
 /// The longest of the checks: whether the recorded fronts go on where the simulated ones meet a
 /// wall.
 struct DoubtingWalls {
+  static constexpr std::size_t stored_number = 9;
   bool has_edges = false;  ///< Whether the tissue is a sheet or a slab.
   int steps = 0;           ///< Finished ones.
   double product = 0;      ///< These two are the sums of its regression.
@@ -148,18 +169,21 @@ struct DoubtingWalls {
 
 /// Searches again, as if the recorded tissue went on beyond the walls.
 struct TryingWindow {
+  static constexpr std::size_t stored_number = 10;
   Bytes optimiser;
   ADHEX_FIELDS(optimiser)
 };
 
 /// Makes up a truth and its recordings, for the error bars.
 struct PlantingMember {
+  static constexpr std::size_t stored_number = 11;
   Ensemble ensemble;
   ADHEX_FIELDS(ensemble)
 };
 
 /// Searches for that truth.
 struct FittingMember {
+  static constexpr std::size_t stored_number = 12;
   Ensemble ensemble;
   Bytes optimiser;
   ADHEX_FIELDS(ensemble, optimiser)
@@ -167,11 +191,13 @@ struct FittingMember {
 
 /// Runs the fitted tissue once more, and writes its frames.
 struct Filming {
+  static constexpr std::size_t stored_number = 13;
   bool has_error_bars = false;
   ADHEX_FIELDS(has_error_bars)
 };
 
 struct Finishing {
+  static constexpr std::size_t stored_number = 14;
   bool has_error_bars = false;
   ADHEX_FIELDS(has_error_bars)
 };

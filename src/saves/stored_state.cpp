@@ -12,6 +12,11 @@ using Numbered = std::pair<int, JobState>;
 constexpr int layout = 2;
 constexpr char list_of_two = '\x92';  ///< In MessagePack. The earlier lists were longer.
 
+struct OnlyNumber {
+  int layout = 0;
+  ADHEX_FIELDS(layout)
+};
+
 struct EarlierSiteTrial {
   std::vector<SiteNumber> sites;
   double gain = 1;
@@ -129,6 +134,9 @@ Bytes encode_state(const JobState& state) { return encode(std::tie(layout, state
 JobState decode_state(const Bytes& bytes) {
   if (bytes.empty()) return {};
   if (bytes.view().front() != list_of_two) return migrated(decode<EarlierState>(bytes));
+  if (const int stored = decode<OnlyNumber>(bytes).layout; stored != layout) {
+    fail("a job's saved state has layout {}, and this adhex reads only layout {}", stored, layout);
+  }
   return decode<Numbered>(bytes).second;
 }
 

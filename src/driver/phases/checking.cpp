@@ -6,12 +6,27 @@
 namespace adhex::driver {
 namespace {
 
-constexpr std::array checks{
-    check_rims,     check_walls, try_rivals, doubt_flattened_patches, check_level_of_durations,
-    doubt_overhangs};
+struct NumberedCheck {
+  FitCheck number;
+  Routine (*run)(const Fitted& fitted);
+};
 
-std::string checked_name(const std::string& trust, int finished) {
-  return fmt::format("checked.{}.{}", trust, finished);
+/// In the order in which they run.
+constexpr std::array<NumberedCheck, 6> checks{{
+    {FitCheck::rims, check_rims},
+    {FitCheck::walls, check_walls},
+    {FitCheck::rivals, try_rivals},
+    {FitCheck::flattened_patches, doubt_flattened_patches},
+    {FitCheck::level_of_durations, check_level_of_durations},
+    {FitCheck::overhangs, doubt_overhangs},
+}};
+
+std::size_t checks_before(FitCheck check) {
+  return std::ranges::find(checks, check, &NumberedCheck::number) - checks.begin();
+}
+
+std::string checked_name(const std::string& trust, FitCheck next) {
+  return fmt::format("checked.{}.{}", trust, static_cast<int>(next));
 }
 
 class Checking : public FitPhase {
@@ -21,24 +36,24 @@ class Checking : public FitPhase {
   /// Up to the first check that had anything to do.
   Routine run() override {
     fitted_.bring_back();
-    take_checked_trust(fit_, saved_.checks);
-    const auto is_left = [&] { return saved_.checks < std::ssize(checks); };
+    take_checked_trust(fit_, saved_.next);
+    const auto is_left = [&] { return saved_.next != FitCheck::none_left; };
     const Stages& stages = fit_.runner.stages;
     for (const auto before = stages.count(); is_left() && stages.count() == before;) {
-      co_await checks.at(saved_.checks)(fitted_);
-      if (fit_.next) co_return put_checked_trust_by(fit_, saved_.checks);
-      ++saved_.checks;
+      co_await checks.at(checks_before(saved_.next)).run(fitted_);
+      if (fit_.next) co_return put_checked_trust_by(fit_, saved_.next);
+      saved_.next = check_after(saved_.next);
       ++fit_.saved.steps_of_trust;
     }
-    if (is_left()) co_return put_checked_trust_by(fit_, saved_.checks);
+    if (is_left()) co_return put_checked_trust_by(fit_, saved_.next);
     co_await end_checks(fit_);
   }
 
-  sweep::Names kept_registers() const override { return checked_trust(fit_, saved_.checks); }
+  sweep::Names kept_registers() const override { return checked_trust(fit_, saved_.next); }
   Part part() const override { return Part::checks; }
-  double fraction(double /*run*/) const override { return 1.0 * saved_.checks / checks.size(); }
+  double fraction(double /*run*/) const override { return checked_fraction(saved_.next, 0); }
   Saving saving() const override {
-    return if_room(saved_.checks == 0 ? Saving::always : Saving::if_idle);
+    return if_room(checks_before(saved_.next) == 0 ? Saving::always : Saving::if_idle);
   }
 
  private:
@@ -48,32 +63,38 @@ class Checking : public FitPhase {
 
 }  // namespace
 
-int all_checks() { return checks.size(); }
+FitCheck check_after(FitCheck check) {
+  const std::size_t place = checks_before(check) + 1;
+  return place < checks.size() ? checks.at(place).number : FitCheck::none_left;
+}
 
-sweep::Names checked_trust(const Fit& fit, int finished) {
+double checked_fraction(FitCheck check, double part) {
+  return (static_cast<double>(checks_before(check)) + part) / checks.size();
+}
+
+sweep::Names checked_trust(const Fit& fit, FitCheck next) {
   sweep::Names names = fit::trust_names(fit.settings);
-  for (std::string& name : names) name = checked_name(name, finished);
+  for (std::string& name : names) name = checked_name(name, next);
   return names;
 }
 
-void put_checked_trust_by(Fit& fit, int finished) {
+void put_checked_trust_by(Fit& fit, FitCheck next) {
   for (const std::string& name : fit::trust_names(fit.settings)) {
-    fit.ops.insert(fit.ops.end(),
-                   {sweep::Copy{name, checked_name(name, finished)}, fit::Drop{{name}}});
+    fit.ops.insert(fit.ops.end(), {sweep::Copy{name, checked_name(name, next)}, fit::Drop{{name}}});
   }
 }
 
-void take_checked_trust(Fit& fit, int finished) {
+void take_checked_trust(Fit& fit, FitCheck next) {
   for (const std::string& name : fit::trust_names(fit.settings)) {
-    const std::string kept = checked_name(name, finished);
+    const std::string kept = checked_name(name, next);
     fit.ops.insert(fit.ops.end(), {sweep::Copy{kept, name}, fit::Drop{{kept}}});
   }
 }
 
 void begin_checks(Fit& fit) {
-  put_checked_trust_by(fit, 0);
+  put_checked_trust_by(fit, checks.front().number);
   ++fit.saved.steps_of_trust;
-  fit.become(saves::Checking{});
+  fit.become(saves::Checking{checks.front().number});
 }
 
 PhasePointer make_phase(Fit& fit, saves::Checking& saved) {

@@ -30,10 +30,15 @@ void add_blur(const std::string& name, double width, Ops& ops);
 /// ms. Residuals with a pattern, as in a fit that was cut short, add up like fewer and larger ones.
 double noise_of_sums(const BeatOutcome& beat);
 
-// Between two steps the trust lies under names that tell how many checks have `finished`.
-int all_checks();
-sweep::Names checked_trust(const Fit& fit, int finished);
-void put_checked_trust_by(Fit& fit, int finished);
-void take_checked_trust(Fit& fit, int finished);
+using saves::FitCheck;
+
+FitCheck check_after(FitCheck check);
+/// The share of all checks that is finished when `part` of this one is.
+double checked_fraction(FitCheck check, double part);
+
+// Between two steps the trust lies under names that tell which check is `next`.
+sweep::Names checked_trust(const Fit& fit, FitCheck next);
+void put_checked_trust_by(Fit& fit, FitCheck next);
+void take_checked_trust(Fit& fit, FitCheck next);
 
 }  // namespace adhex::driver

@@ -163,18 +163,17 @@ class DoubtingWalls : public FitPhase {
       ops.insert(ops.end(), {sweep::Copy{name, kept_name(name)}, fit::Drop{{name}}});
   }
   sweep::Names kept_registers() const override {
-    sweep::Names names = checked_trust(fit_, number);
+    sweep::Names names = checked_trust(fit_, FitCheck::walls);
     if (saved_.steps > 0) names.insert(names.end(), {kept_name(lead_name), kept_name(leads_name)});
     return names;
   }
   Part part() const override { return Part::checks; }
   double fraction(double /*run*/) const override {
-    return (number + saved_.steps / (last_step() + 1.0)) / all_checks();
+    return checked_fraction(FitCheck::walls, saved_.steps / (last_step() + 1.0));
   }
   Saving saving() const override { return if_room(Saving::if_idle); }
 
  private:
-  static constexpr int number = 1;  ///< That of check_walls() among the checks.
   static constexpr int steps_of_beat = 4;
 
   int last_step() const { return steps_of_beat * static_cast<int>(timed_.size()); }
@@ -213,7 +212,7 @@ Routine DoubtingWalls::regress(Recording of) {
 
 Routine DoubtingWalls::conclude() {
   const bool has_edges = saved_.has_edges;
-  take_checked_trust(fit_, number);
+  take_checked_trust(fit_, FitCheck::walls);
   // A whole heart's residuals also have what its wall's layers differ by, if no fit resolves them.
   double slowing = 0;
   if (regression_.shows_the_lead() && !has_edges) co_await measure_slowing(fitted_, slowing);
@@ -228,8 +227,8 @@ Routine DoubtingWalls::conclude() {
                                     cure_of_rim(fit::Stiffness::as_default));
   }
   fit_.ops.emplace_back(fit::Drop{{lead_name, leads_name, sharp_name}});
-  put_checked_trust_by(fit_, number + 1);
-  fit_.become(saves::Checking{number + 1});
+  put_checked_trust_by(fit_, FitCheck::walls + 1);
+  fit_.become(saves::Checking{check_after(FitCheck::walls)});
 }
 
 }  // namespace

@@ -205,13 +205,13 @@ class TryingWindow : public FitPhase {
     if (!search_.has_ended()) co_return;
     search_.drop_registers();
     drop_shifted_times(fitted_);
-    take_checked_trust(fit_, all_checks());
+    take_checked_trust(fit_, FitCheck::none_left);
     co_await judge();
     fitted_.bring_back();
     co_await begin_error_bars(fit_);
   }
   sweep::Names kept_registers() const override {
-    sweep::Names names = checked_trust(fit_, all_checks());
+    sweep::Names names = checked_trust(fit_, FitCheck::none_left);
     for (const auto& [input, name] : shifted_times(fitted_)) names.push_back(name);
     return names;
   }
@@ -300,7 +300,7 @@ Routine end_checks(Fit& fit) {
         fit::Drop{{gained_name, slowness_name, scratch_name, head_on_name, grazing_name,
                    head_on_lead_name, grazing_lead_name, cosine_name}});
     if (!open.empty()) {
-      put_checked_trust_by(fit, all_checks());
+      put_checked_trust_by(fit, FitCheck::none_left);
       co_return fit.become(saves::TryingWindow{});
     }
   }

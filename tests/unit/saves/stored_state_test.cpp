@@ -1,6 +1,8 @@
 // The states here are lists of fields, in the order in which release 0.5.0 stored them.
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "base/codec.hpp"
 #include "saves/job_state.hpp"
 
@@ -40,6 +42,43 @@ FitState migrated(const std::optional<StoredEnding>& ending, const Bytes& optimi
   EXPECT_EQ(state.evaluations, 7);
   EXPECT_EQ(encode_state(decode_state(encode_state(state))).view(), encode_state(state).view());
   return state.fit;
+}
+
+template <class... Phases>
+std::vector<int> stored_numbers() {
+  return {decode<std::pair<int, Phases>>(encode(FitPhase(Phases()))).first...};
+}
+
+// Release 0.6.0 stored these numbers.
+TEST(StoredState, PhasesChecksAndConcernsKeepTheirNumbers) {
+  const auto count_up_to = [](int end) {
+    std::vector<int> numbers(end);
+    std::iota(numbers.begin(), numbers.end(), 0);
+    return numbers;
+  };
+  EXPECT_EQ((stored_numbers<Starting, Searching, TryingSignals, SuspectingSites, HalvingSites,
+                            DoublingSites, Probing, Rating, Checking, DoubtingWalls, TryingWindow,
+                            PlantingMember, FittingMember, Filming, Finishing>()),
+            count_up_to(15));
+  const std::vector checks{FitCheck::rims,
+                           FitCheck::walls,
+                           FitCheck::rivals,
+                           FitCheck::flattened_patches,
+                           FitCheck::level_of_durations,
+                           FitCheck::overhangs,
+                           FitCheck::none_left};
+  EXPECT_EQ(decode<std::vector<int>>(encode(checks)), count_up_to(7));
+  using enum fit::Concern;
+  const std::vector concerns{earlier_release, residuals,          search,     start,
+                             signal_clock,    weak_site,          moved_site, direction,
+                             dropped_site,    few_points,         rim,        rival,
+                             flattened_patch, level_of_durations, overhang,   error_bars};
+  EXPECT_EQ(decode<std::vector<int>>(encode(concerns)), count_up_to(16));
+}
+
+TEST(StoredState, AnotherLayoutIsRefused) {
+  EXPECT_NO_THROW(decode_state(encode(std::pair(2, JobState()))));
+  EXPECT_THROW(decode_state(encode(std::pair(3, JobState()))), Failure);
 }
 
 TEST(StoredState, AnEarlierReleasesFlagsBecomeAPhase) {
