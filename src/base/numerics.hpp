@@ -6,7 +6,7 @@
 namespace adhex {
 
 /// Raised by any change that moves a bit of a result. Jobs, checkpoints and handshakes carry it.
-inline constexpr std::uint32_t numerics_version = 6;
+inline constexpr std::uint32_t numerics_version = 7;
 
 /// Flushes subnormal numbers to zero on this thread while it lives. Hold one around all
 /// arithmetic on a result's path.

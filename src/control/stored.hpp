@@ -34,7 +34,7 @@
 namespace adhex::control {
 
 /// Raised by a change that an older build would misread. A field added at the end needs none.
-inline constexpr std::uint32_t record_format = 7;
+inline constexpr std::uint32_t record_format = 8;
 
 struct Claim {
   /// The term is the revision at which the claim was first written, so that write has 0 here.

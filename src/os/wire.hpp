@@ -16,7 +16,7 @@
 namespace adhex::os {
 
 /// Raised by any change to a message between nodes, or between a client and a node.
-inline constexpr int protocol_version = 7;
+inline constexpr int protocol_version = 8;
 
 inline constexpr std::size_t largest_message = limits::piece_bytes + limits::mebibyte;
 

@@ -17,7 +17,7 @@ def replace_in(file: Path, old: bytes, new: bytes) -> None:
 
 @pytest.mark.parametrize("archive", [f"format-{number}.tar.xz" for number in range(1, 8)])
 def test_a_stored_cluster_opens_whole(archive: str, stored: Path, tmp_path: Path) -> None:
-    earlier = archive != "format-7.tar.xz"
+    earlier = archive != "format-8.tar.xz"
     untimed = archive < "format-5.tar.xz"
     old_defaults = archive in {"format-1.tar.xz", "format-2.tar.xz"}
     fit = with_first_defaults(stored / "fit") if old_defaults else stored / "fit/job.toml"
