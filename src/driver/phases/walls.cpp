@@ -227,7 +227,7 @@ Routine DoubtingWalls::conclude() {
                                     cure_of_rim(fit::Stiffness::as_default));
   }
   fit_.ops.emplace_back(fit::Drop{{lead_name, leads_name, sharp_name}});
-  put_checked_trust_by(fit_, FitCheck::walls + 1);
+  put_checked_trust_by(fit_, check_after(FitCheck::walls));
   fit_.become(saves::Checking{check_after(FitCheck::walls)});
 }
 
