@@ -120,7 +120,7 @@ check_cases() {
   configure build -DADHEX_TESTS=ON
   compile build
   (build_wheel)
-  for commit in dd6227b 1d86bb1 829d7477; do
+  for commit in dd6227b 1d86bb1 829d7477 5d3235f6; do
     old=build-old/$commit
     mkdir -p "$old"
     git archive "$commit" | tar -xC "$old"
