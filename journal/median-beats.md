@@ -116,3 +116,12 @@ The process's widths hardly matter: halving them gave 2.0 to 2.1%. Without the b
 
 ## One thread
 Separating spikes from the heart inverts many small matrices. We had tried it only with one thread for BLAS. With the default of 32, on a busy machine, the tests of paced strips ran for over half an hour. The command now limits BLAS to one thread.
+
+## Leads that disagree, and tall T waves
+The limits were chosen on the 250 real records above, with none held back.
+
+**Leads.** A lead's activity is the envelope of its slopes, capped at its own typical peak. In 247 records each lead correlates with some other one by over 0.7, and limb and chest leads always by over 0.9. With the chest leads taken from another time, the best pair has under 0.41 in nine of ten. Leads over 0.6 are joined into groups.
+One record lost a lead to this rule, whose artefacts had cost it three beats. A flicker in place of a chest lead was left out in 123 of 123, and 114 of 123 records that were cut into two times were refused for that cause.
+
+**Humps.** The root of the slopes' energy over that of their change is a time that no gain alters. Real complexes have 9 ms in the median and 19.6 at most, and T waves 26. The detector's activity is divided by the sixth power of whatever exceeds 18 ms.
+On 200 planted strips with T at 0.6 to 3 times R, 141 were right before, and 198 are now. The other two have T waves as narrow as a wide complex. No real record's beat changed, and nor did any count of `bench/ecg_strips.py` on seeds 20,000 to 20,199.

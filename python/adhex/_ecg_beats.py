@@ -5,6 +5,7 @@ baseline, hum and spikes, so it has no distortion that a fit would have to imita
 """
 
 import math
+from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
@@ -26,6 +27,8 @@ _MAINS_HZ = sorted({base * multiple for base in (50, 60) for multiple in range(1
 _LEAST_MAINS = 30  # Times the power beside that line.
 _REFRACTORY_MS = 250
 _LATEST_T_MS = 400
+_ACTIVITY_MS = 25
+_BLUNTEST_COMPLEX_MS = 18  # Real ones mostly have 9, and T waves 26.
 _SLOWEST_BEAT_MS = 2000
 _LEAST_HEIGHT = 0.3  # Of a typical complex's.
 _LEAST_CONTRAST = 2.5  # Of a complex's slope against the quietest tenth of the strip.
@@ -141,6 +144,8 @@ def median_beat(values: Array, rate: float, hints: Hints) -> MedianBeat:
         stimuli = stimuli or np.add.outer(chosen.beats - _EARLIEST_MS, tops).ravel().tolist()
     found, beats, median = chosen.found, chosen.beats, chosen.median
     onset = _onset_of(rough, chosen, hints, stimuli)
+    if hints.like is not None or hints.onset is not None:
+        leads = leads - _wander(leads, is_gap, len(beats))
     leads = leads - _baseline(leads, beats + onset)
     typical = median(leads)
     complexes = leads[beats[:, None] + _COMPARED_MS] - typical[_EARLIEST_MS + _COMPARED_MS]
@@ -214,15 +219,41 @@ def _without_mains(leads: Array) -> Array:
     return leads
 
 
-def _find_complexes(leads: Array) -> _Times:
-    """Where the leads together change most quickly, within the band of a QRS complex."""
-    slopes = np.linalg.norm(np.gradient(_filtered(leads, [5, 25], "bandpass"), axis=0), axis=1)
-    activity = ndimage.gaussian_filter1d(slopes, 25)
+def _slopes(leads: Array) -> Array:
+    """Within the band of a QRS complex."""
+    return np.asarray(np.gradient(_filtered(leads, [5, 25], "bandpass"), axis=0))
+
+
+def _typical_peak(activity: Array) -> Array:
     parts = np.array_split(activity, max(len(activity) // _SLOWEST_BEAT_MS, 1))
-    typical = np.median([part.max() for part in parts])
-    least = max(_LEAST_HEIGHT * typical, _LEAST_CONTRAST * np.quantile(activity, 0.1))
-    peaks = signal.find_peaks(activity, height=least, distance=_REFRACTORY_MS)[0]
-    # A tall T wave soon follows its complex, and is far less steep, as Pan and Tompkins noted.
+    return np.asarray(np.median([part.max(axis=0) for part in parts], axis=0))
+
+
+def activities(values: Array, rate: float) -> Array:
+    """How quickly each lead changes in each ms, up to 1 in a typical complex of its own."""
+    leads = _without_mains(_by_milliseconds(values, rate)[0])
+    activity = ndimage.gaussian_filter1d(abs(_slopes(leads)), _ACTIVITY_MS, axis=0)
+    return np.asarray(np.minimum(activity / (_typical_peak(activity) + 1e-12), 1))
+
+
+def _bluntness(leads: Array) -> Array:
+    """The ms in which the slopes about each time change by their own size, whatever that is."""
+    slopes = np.gradient(_filtered(leads, 30, "lowpass"), axis=0)
+    steep, bent = (
+        ndimage.gaussian_filter1d((rows**2).sum(axis=1), 30)
+        for rows in (slopes, np.gradient(slopes, axis=0))
+    )
+    return np.asarray(np.sqrt(steep / (bent + 1e-30)))
+
+
+def _find_complexes(leads: Array) -> _Times:
+    """Where the leads together change most quickly, and not in a smooth hump. A T wave may be
+    higher than its complex, and as steep."""
+    activity = ndimage.gaussian_filter1d(np.linalg.norm(_slopes(leads), axis=1), _ACTIVITY_MS)
+    sharp = activity / np.maximum(_bluntness(leads) / _BLUNTEST_COMPLEX_MS, 1) ** 6
+    least = max(_LEAST_HEIGHT * _typical_peak(sharp), _LEAST_CONTRAST * np.quantile(activity, 0.1))
+    peaks = signal.find_peaks(sharp, height=least, distance=_REFRACTORY_MS)[0]
+    # A narrow T wave soon follows its complex, and is far less steep, as Pan and Tompkins noted.
     steps = np.linalg.norm(np.gradient(_filtered(leads, 60, "lowpass"), axis=0), axis=1)
     steepest = ndimage.maximum_filter1d(steps, len(_COMPARED_MS))[peaks]
     is_t_wave = (np.diff(peaks) < _LATEST_T_MS) & (2 * steepest[1:] < steepest[:-1])
@@ -296,3 +327,11 @@ def _baseline(leads: Array, onsets: _Times) -> Array:
         return np.asarray(levels)
     spline = interpolate.CubicSpline(onsets + LEVEL_MS.mean(), levels, bc_type="natural")
     return np.asarray(spline(np.arange(len(leads))))
+
+
+def _wander(leads: Array, is_gap: NDArray[np.bool_], chosen: int) -> Array | float:
+    """Up to a constant, as the commonest beats show it, if they are more than the `chosen` ones."""
+    with suppress(BadInputError):  # No two may be alike.
+        if len(common := _Complexes.of(leads, is_gap, Hints()).beats) > chosen:
+            return _baseline(leads, common - _USUAL_MIDDLE_MS)
+    return 0

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from scipy import interpolate
 
 from . import _core
 from ._ecg_leads import Strip, lead_called, standard_leads
@@ -15,6 +16,9 @@ from ._result import Array
 from ._tool import decoding
 
 LONGEST_SECONDS = 600
+_ONLY_FOR_TABLES = "--rate, --unit and --gain are for a table; this record states them"
+_WFDB_STAND_IN_GAIN = 200  # wfdb divides by this where a header has no gain.
+_OFF_THE_PATIENT = {"DISCONNECTED", "INVALID", "TEST DATA", "UNCALIBRATED"}  # Of DICOM's statuses.
 _MOST_SKEW_SECONDS = 0.002
 _LEAST_LOW_PASS_HZ = 10
 _MV_PER_UNIT = {"v": 1e3, "mv": 1.0, "uv": 1e-3, "\u00b5v": 1e-3, "\u03bcv": 1e-3, "nv": 1e-6}
@@ -31,9 +35,9 @@ def read_strip(options: Namespace) -> Strip:
     header = file if file.suffix == ".hea" else header
     if re.search(r"\.(csv|tsv|txt)(:\w+=[^:/]+)*$", file.name, re.IGNORECASE):
         return standard_leads(_read_table(file, options))
-    if options.rate or options.unit or options.gain:
-        raise BadInputError("--rate, --unit and --gain are for a table; other records state them")
     is_wfdb = header.is_file() or file.suffix in {".hea", ".dat"}
+    if options.rate or (not is_wfdb and (options.unit or options.gain)):
+        raise BadInputError(_ONLY_FOR_TABLES)
     return standard_leads(_read_wfdb(header, options) if is_wfdb else _read_dicom(file, options))
 
 
@@ -76,20 +80,65 @@ def _read_wfdb(header: Path, options: Namespace) -> Strip:
         frames = head.n_frames or wfdb.read_record(path, layout="expanded").signals.n_frames
         part = _samples_in(options.window, frames, head.fs)
         record = wfdb.read_record(path, layout="expanded", start=part.start, stop=part.stop)
-    # A frame may hold several samples of a lead, and fewer of other channels.
-    channels = list(zip(record.metadata.signals, record.signals.values, strict=True))
-    count = max((len(own) for one, own in channels if lead_called(one.name or "")), default=0)
-    names = [one.name or "" for one, _ in channels]
-    values = np.transpose(
-        [own if len(own) == count else np.full(count, np.nan) for _, own in channels]
-    )
-    values = _in_mv(names, values, [one.units or "" for one, _ in channels])
-    return Strip(names, values, head.fs * count / (part.stop - part.start), part.start / head.fs)
+        if part == slice(0, frames):
+            _require_checksums(path)
+    names = [one.name or "" for one in record.metadata.signals]
+    # A frame may hold several samples of a lead, and more or fewer of other channels.
+    channels = zip(names, record.signals.values, strict=True)
+    count = max((len(own) for name, own in channels if lead_called(name)), default=1)
+    values = np.transpose([_resampled(own, count) for own in record.signals.values])
+    units = [one.units or "" for one in record.metadata.signals]
+    bare = [
+        number
+        for number, one in enumerate(record.metadata.signals)
+        if one.adc_gain is None and lead_called(names[number])
+    ]
+    if bare and not options.gain:
+        raise BadInputError(
+            f"{header} says that its lead {names[bare[0]]} is not calibrated; give the --gain "
+            "from its numbers to mV"
+        )
+    if not bare and (options.gain or options.unit):
+        raise BadInputError(_ONLY_FOR_TABLES)
+    for number in bare:
+        values[:, number] *= _WFDB_STAND_IN_GAIN * options.gain
+        units[number] = options.unit or units[number]
+    rate = head.fs * count / (part.stop - part.start)
+    return Strip(names, _in_mv(names, values, units), rate, part.start / head.fs)
+
+
+def _require_checksums(header: Path) -> None:
+    """A header whose sums are all 0 states none."""
+    import wfdb
+
+    stored = wfdb.read_record(header, layout="expanded", kind="digital", signal_alignment="raw")
+    if not isinstance(stored.source_header, wfdb.io.headers.SingleSegmentHeader):
+        return
+    channels = zip(stored.metadata.channels, stored.signals.values, strict=True)
+    sums = [(one.logical.name, one.storage.checksum, int(own.sum())) for one, own in channels]
+    if not any(stated for _, stated, _ in sums):
+        return
+    for name, stated, found in sums:
+        if lead_called(name or "") and stated is not None and (stated - found) % 2**16:
+            raise BadInputError(
+                f"the samples of {name} don't have the checksum that {header} states, so one of "
+                "the files was changed; export the record again, or set all its checksums to 0"
+            )
+
+
+def _resampled(values: Array, count: int) -> Array:
+    """To that many samples in the same time, with its gaps."""
+    if len(values) == count:
+        return values
+    times, wanted = np.arange(len(values)), np.arange(count) * len(values) / count
+    if (is_known := np.isfinite(values)).sum() < 2:
+        return np.full(count, np.nan)
+    between = interpolate.CubicSpline(times[is_known], values[is_known])(wanted)
+    return np.where(np.interp(wanted, times, ~is_known) > 0, np.nan, between)
 
 
 def _read_dicom(file: Path, options: Namespace) -> Strip:
     import pydicom
-    from pydicom.waveforms.numpy_handler import multiplex_array
 
     with decoding(file, "DICOM; the other forms are WFDB's .hea, and .csv, .tsv or .txt"):
         record = pydicom.dcmread(file)
@@ -99,46 +148,87 @@ def _read_dicom(file: Path, options: Namespace) -> Strip:
         group = max(
             groups, key=lambda one: one.NumberOfWaveformSamples * one.NumberOfWaveformChannels
         )
-        channels, rate = group.ChannelDefinitionSequence, float(group.SamplingFrequency)
-        names = [_coded_lead(channel.ChannelSourceSequence[0]) for channel in channels]
+        channels, rate = list(group.ChannelDefinitionSequence), float(group.SamplingFrequency)
+        values = _values_of(record, groups.index(group))
+        others = {_names_of(one)[0] for own in groups for one in own.ChannelDefinitionSequence}
+        elsewhere = _leads_among(others) - _leads_among(_names_of(one)[0] for one in channels)
+        notes = [f'"{name}" is in another group, and is left out' for name in sorted(elsewhere)]
+        faults = [_fault_of(one) for one in channels]
+        notes += [f"{fault}, and is left out" for fault in faults if fault]
+        values = values[:, [not fault for fault in faults]]
+        channels = [one for one, fault in zip(channels, faults, strict=True) if not fault]
+        names = [_names_of(one)[0] for one in channels]
         units = [
-            channel.ChannelSensitivityUnitsSequence[0].CodeValue
-            if "ChannelSensitivity" in channel
+            one.ChannelSensitivityUnitsSequence[0].CodeValue
+            if "ChannelSensitivity" in one
             else "counts"
-            for channel in channels
+            for one in channels
         ]
-        values = record.waveform_array(groups.index(group))
-        if "WaveformPaddingValue" in group:
-            stored = multiplex_array(record, groups.index(group), as_raw=True)
-            values[stored == np.frombuffer(group.WaveformPaddingValue, stored.dtype)[0]] = np.nan
+        leads = {lead.name: one for one in channels if (lead := lead_called(_names_of(one)[0]))}
         # Recorders differ in which of these two they mean by the low-pass.
         cutoffs = {
-            max(float(one.get(f"Filter{end}Frequency") or 0) for end in ("Low", "High"))
-            for one in channels
+            name: max(float(one.get(f"Filter{end}Frequency") or 0) for end in ("Low", "High"))
+            for name, one in leads.items()
         }
         delays = [
             sum(float(one.get(key) or 0) for key in ("ChannelTimeSkew", "ChannelOffset"))
             + float(one.get("ChannelSampleSkew") or 0) / rate
-            for one in channels
+            for one in leads.values()
         ]
-        sources = [one.ChannelDefinitionSequence for one in groups]
-        others = {_coded_lead(one.ChannelSourceSequence[0]) for own in sources for one in own}
-    if np.ptp(delays) > _MOST_SKEW_SECONDS:
+    if not channels:
+        raise BadInputError(f"it has no sound lead: {'; '.join(notes[:16])}")
+    if delays and np.ptp(delays) > _MOST_SKEW_SECONDS:
         raise BadInputError(f"{file} has channels that start {np.ptp(delays):g} s apart")
-    elsewhere = sorted(_leads_among(others) - _leads_among(names))
-    notes = [f'"{name}" is in another group, and is left out' for name in elsewhere]
     part = _samples_in(options.window, len(values), rate)
-    low_pass = (
-        max(cutoffs) if len(cutoffs) == 1 and _LEAST_LOW_PASS_HZ < max(cutoffs) < rate / 2 else None
-    )
+    low_passes = {name: hz for name, hz in cutoffs.items() if hz > _LEAST_LOW_PASS_HZ}
     values = _in_mv(names, values[part], units)
-    return Strip(names, values, rate, part.start / rate, low_pass, notes)
+    return Strip(names, values, rate, part.start / rate, low_passes, notes)
+
+
+def _values_of(record: Any, number: int) -> Array:
+    """Of that group, in its channels' units. pydicom heeds no byte order, and no unused bits."""
+    from pydicom.waveforms.numpy_handler import multiplex_array
+
+    group = record.WaveformSequence[number]
+    stored = multiplex_array(record, number, as_raw=True)
+    padding = np.frombuffer(group.get("WaveformPaddingValue") or b"", stored.dtype)
+    is_padding = np.isin(stored, padding[:1])
+    if not record.file_meta.TransferSyntaxUID.is_little_endian:
+        stored = stored.byteswap()
+
+    def of_each(key: str, unstated: float) -> Array:
+        stated = (one.get(key) for one in group.ChannelDefinitionSequence)
+        return np.array([unstated if one in (None, "") else one for one in stated], float)
+
+    bits = group.WaveformBitsAllocated
+    unused = (bits - of_each("WaveformBitsStored", bits)).astype(stored.dtype)
+    gains = of_each("ChannelSensitivity", 1) * of_each("ChannelSensitivityCorrectionFactor", 1)
+    values = (stored << unused >> unused) * gains + of_each("ChannelBaseline", 0)
+    return np.where(is_padding, np.nan, values)
 
 
 def _leads_among(names: Iterable[str]) -> set[str]:
     return {lead.name for name in names if (lead := lead_called(name))}
 
 
-def _coded_lead(source: Any) -> str:
+def _names_of(channel: Any) -> list[str]:
+    """The leads that its code, that code's meaning and its label name; or else just a name."""
+    source = channel.ChannelSourceSequence[0]
     code = re.fullmatch(r"(?:5\.6\.3-9-|2:)(\d+)", source.get("CodeValue", ""))
-    return _CODED_LEADS.get(int(code[1]) if code else 0, str(source.CodeMeaning))
+    texts = str(source.CodeMeaning), str(channel.get("ChannelLabel") or "")
+    names = _CODED_LEADS.get(int(code[1]) if code else 0, ""), *texts
+    return [name for name in names if lead_called(name)] or [texts[0]]
+
+
+def _fault_of(channel: Any) -> str | None:
+    """Why it may not hold the lead that it is named for."""
+    name, *others = _names_of(channel)
+    stated = channel.get("ChannelStatus") or []
+    if statuses := _OFF_THE_PATIENT & ({stated} if isinstance(stated, str) else {*stated}):
+        return f'"{name}" has the status {min(statuses)}'
+    if channel.get("ChannelSourceModifiersSequence"):
+        return f'"{name}" has a modified source'
+    for other in others:
+        if len({lead[:2] for one in (name, other) if (lead := lead_called(one))}) > 1:
+            return f'"{name}" is also called "{other}"'
+    return None

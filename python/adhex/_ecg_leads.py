@@ -32,8 +32,6 @@ _NOISY_MV, _NOISY_RATIO = 0.05, 8  # A lead's usual step from sample to sample m
 _LONGEST_REST_SECONDS = 2  # A lead that keeps one value for longer has dropped out.
 _CLIPPED_MV = 0.02  # No peak rises by this in one step, and then stays level for two.
 _MOST_CLIPPED_PEAKS = 2
-_MOST_LIMB_MISFIT = 0.2
-_LIMB_STEP_SECONDS = 0.01  # Over this time, a complex changes far more than noise or wander.
 
 
 @dataclass(frozen=True)
@@ -44,9 +42,19 @@ class Strip:
     rate: float
     start: float = 0
     """Seconds from the record's beginning."""
-    low_pass: float | None = None
-    """In Hz, if the record states it."""
+    low_passes: dict[str, float] = field(default_factory=dict)
+    """In Hz, of each lead that states one."""
     notes: list[str] = field(default_factory=list)
+
+    def without(self, causes: dict[str, str]) -> "Strip":
+        """Leaves out those leads, each with a note that gives its cause."""
+        is_kept = [name not in causes for name in self.names]
+        return replace(
+            self,
+            names=[name for name in self.names if name not in causes],
+            values=self.values[:, is_kept],
+            notes=self.notes + [f'"{name}" {why}, and is left out' for name, why in causes.items()],
+        )
 
 
 class Lead(NamedTuple):
@@ -88,12 +96,10 @@ def standard_leads(strip: Strip) -> Strip:
         raise BadInputError(f"it has no sound lead: {'; '.join(notes[:16])}")
     noises = {name: np.median(abs(np.diff(lead[~np.isnan(lead)]))) for name, lead in leads.items()}
     most_noise = max(_NOISY_MV, _NOISY_RATIO * float(np.median([*noises.values()])))
-    for name in [name for name, noise in noises.items() if noise > most_noise]:
-        notes.append(f'"{name}" is far noisier than the others, and is left out')
-        del leads[name]
-    _require_sums({name: leads[name] for name in LIMB_LEADS if name in leads}, strip.rate)
+    noisy = [name for name, noise in noises.items() if noise > most_noise]
     names = [lead for lead in _LEADS if lead in leads]
-    return replace(strip, names=names, values=np.transpose([leads[n] for n in names]), notes=notes)
+    strip = replace(strip, names=names, values=np.transpose([leads[n] for n in names]), notes=notes)
+    return strip.without(dict.fromkeys(noisy, "is far noisier than the others"))
 
 
 def _refuse_remarks(names: list[str]) -> None:
@@ -120,20 +126,3 @@ def _is_clipped(values: Array) -> bool:
     is_entered = is_level[1:] & (abs(np.diff(values)) > _CLIPPED_MV)
     is_peak = abs(values[1:] - np.median(values)) > np.ptp(values) / 4
     return bool((is_entered & is_peak).sum() > _MOST_CLIPPED_PEAKS)
-
-
-def _require_sums(limbs: dict[str, Array], rate: float) -> None:
-    """Three electrodes give all limb leads, so any two of those leads give the others."""
-    if len(limbs) < 3:
-        return
-    lag, values = max(round(_LIMB_STEP_SECONDS * rate), 1), np.array([*limbs.values()])
-    steps = values[:, lag:] - values[:, :-lag]
-    steps = steps[:, ~np.isnan(steps).any(axis=0)]
-    sums = np.array([LIMB_LEADS[name] for name in limbs])
-    misfits = np.linalg.norm(steps - sums @ np.linalg.pinv(sums) @ steps, axis=1)
-    if np.linalg.norm(misfits) > _MOST_LIMB_MISFIT * np.linalg.norm(steps) / np.sqrt(len(limbs)):
-        raise BadInputError(
-            f"its lead {[*limbs][misfits.argmax()]} is not the sum of the other limb leads that "
-            "it should be, so they have the wrong names, signs or gains, or were not recorded "
-            "together"
-        )

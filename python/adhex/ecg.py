@@ -12,13 +12,16 @@ from pathlib import Path
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from ._ecg_beats import Hints, median_beat
+from ._ecg_agreement import agreed_beat
+from ._ecg_beats import Hints
 from ._ecg_electrodes import check_electrodes
 from ._ecg_files import LONGEST_SECONDS, read_strip
+from ._ecg_leads import Strip
 from ._errors import BadInputError
 from ._tool import finite, new_files, positive, run
 
 _MOST_TIMES_SHOWN = 12
+_HIGHEST_HZ_OF_A_COMPLEX = 100
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -40,8 +43,8 @@ def _parser() -> argparse.ArgumentParser:
     add("--window", type=finite, nargs=2, metavar=("FROM", "TO"), help=window)
     add("--lead-in", type=int, default=0, metavar="MS", help="to keep before the QRS complex")
     add("--rate", type=positive, metavar="HZ", help="of a table with no column of times")
-    add("--unit", help="of a table's values, after the gain; mV unless its headings say another")
-    add("--gain", type=positive, help="the factor from a table's numbers to that unit")
+    add("--unit", help="of the values, after the gain; mV unless the file says another")
+    add("--gain", type=positive, help="the factor from uncalibrated numbers to that unit")
     return parser
 
 
@@ -55,7 +58,7 @@ def _write_beat(options: argparse.Namespace) -> None:
             None if at is None else at - strip.start for at in (options.like, options.onset)
         )
         is_paced = options.paced == "yes" if options.paced else None
-        beat = median_beat(strip.values, strip.rate, Hints(like, onset, is_paced))
+        strip, beat = agreed_beat(strip, Hints(like, onset, is_paced))
         notes = [] if options.electrodes_checked else check_electrodes(strip.names, beat)
         notes += ["a pacemaker's spikes were removed"] * beat.had_spikes
         if options.lead_in > len(beat.before):
@@ -84,8 +87,21 @@ def _write_beat(options: argparse.Namespace) -> None:
     print(f"  observed_signals = {json.dumps(str(options.out), ensure_ascii=False)}")
     if options.lead_in:
         print('  signal_offset = "fit"')
-    if strip.low_pass:
-        print(f"  signal_filter = {{ low_pass = {strip.low_pass:g} }}")
+    print(end=_advice_on_filter(strip))
+
+
+def _advice_on_filter(strip: Strip) -> str:
+    stated = sorted({hz for name, hz in strip.low_passes.items() if name in strip.names})
+    if len(stated) > 1:
+        listed = " and ".join(f"{hz:g}" for hz in stated)
+        return f"Its leads state low-passes of {listed} Hz, but a beat has one signal_filter.\n"
+    if stated and stated[0] < strip.rate / 2:
+        return f"  signal_filter = {{ low_pass = {stated[0]:g} }}\n"
+    if strip.rate / 2 < _HIGHEST_HZ_OF_A_COMPLEX:
+        return (
+            f"It holds nothing above {strip.rate / 2:g} Hz, so add its recorder's signal_filter.\n"
+        )
+    return ""
 
 
 def main(arguments: Sequence[str] | None = None) -> int:

@@ -515,3 +515,108 @@ def test_a_fit_takes_the_beat_with_no_further_key(local, doubting):
     guess = {"sigma_l": 0.55, "sigma_t": 0.55}
     result = local.run(job.replace(kind="fit", beat=[recorded], tissue=guess, fit=fit))
     assert result["sigma_l"].mean() == pytest.approx(0.4, rel=0.05)
+
+
+@pytest.mark.parametrize(("height", "late"), [(2.5, 330), (4, 420)])
+def test_a_t_wave_that_outgrows_its_complex_is_neither_the_beat_nor_cut_off(height, late, capsys):
+    def shape(ms, kind):
+        return 0.5 * beat(ms, "V") + height / 2 * np.exp(-(((ms[:, None] - late) / 60) ** 2))
+
+    median = of_table(regular(shape, 750), "--electrodes-checked")
+    assert 0 <= lateness(capsys, 750) < 15
+    assert median.iloc[late - 10].mean() == pytest.approx(height / 2, rel=0.15)
+
+
+def test_a_lone_ectopic_beat_loses_its_wander():
+    table, onsets = strip("NNNNNVNNNNN")
+    table = table.add(np.sin(2 * np.pi * 0.2 * (table.index / RATE - onsets[5] / 1000)), axis=0)
+    assert compare(of_table(table, f"--like {onsets[5] / 1000}"), "V", 170)[1] < 0.1
+
+
+def test_an_electrode_that_has_come_off_is_left_out(capsys):
+    table = strip()[0]
+    flicker = 0.005 * np.random.default_rng(0).integers(-1, 2, len(table))
+    for lead, note in (flicker, "has no complexes"), (table.V5 / 100, "is flat"):
+        assert list(of_table(table.assign(V6=lead))) == EIGHT[:-1]
+        assert f'"V6" {note}' in capsys.readouterr().out
+
+
+def test_leads_of_two_times_are_refused(capsys):
+    table = with_twelve(strip("N" * 11)[0])
+    table[EIGHT[2:]] = np.roll(table[EIGHT[2:]], 200, axis=0)
+    assert "not recorded together" in refusal(table, capsys)
+
+
+def test_rounding_and_a_calibration_pulse_leave_the_limb_leads_their_sums():
+    table = with_twelve(regular(beat, 800))
+    low = table.copy()
+    low[TWELVE[:6]] = (200 * 0.05 * table[TWELVE[:6]]).round() / 200
+    assert list(of_table(low, "--electrodes-checked")) == TWELVE
+    table[4700:4750] += 4
+    assert compare(of_table(table), ms=100)[1] < 0.06
+
+
+def edit_header(change):
+    lines = [line.split() for line in Path("record.hea").read_text().splitlines()]
+    for line in lines[1:]:
+        change(line)
+    Path("record.hea").write_text("".join(" ".join(line) + "\n" for line in lines))
+
+
+def test_a_wfdb_header_that_belies_its_samples_is_refused_until_it_is_answered(capsys):
+    write_wfdb(strip()[0])
+    clean = ecg("record")
+    edit_header(lambda line: line.__setitem__(2, "0(7)/mV"))
+    assert main(["record", "--out", "refused.csv"]) == 2
+    assert "not calibrated" in capsys.readouterr().err
+    assert (ecg("record --gain 0.0005") - clean).abs().max(axis=None) < 1e-5
+    (np.fromfile("record.dat", "<i2") // 2).tofile("record.dat")
+    assert main(["record", "--gain", "0.001", "--out", "refused.csv"]) == 2
+    assert "checksum" in capsys.readouterr().err
+    edit_header(lambda line: line.__setitem__(6, "0"))
+    assert (ecg("record --gain 0.001") - clean).abs().max(axis=None) < 0.01
+
+
+def test_wfdb_leads_may_differ_in_their_rates():
+    table = strip()[0]
+    channels = [table[lead].to_numpy()[:: 1 + (lead in ("I", "II"))] for lead in EIGHT]
+    keys = {"formats": ["16"] * 8, "adc_gain": [1000] * 8, "baseline": [0] * 8}
+    keys |= {"channel_names": EIGHT, "units": ["mV"] * 8, "samples_per_frame": [1, 1] + [2] * 6}
+    wfdb.write_signals("record", channels, fs=RATE / 2, kind="physical", **keys)
+    assert compare(ecg("record"))[1] < 0.04
+
+
+def test_all_that_a_dicom_channel_says_of_its_lead_is_heard(capsys):
+    write_dicom(with_twelve(strip()[0]))
+    record = pydicom.dcmread("IM0001")
+    channels = dict(zip(TWELVE, record.WaveformSequence[1].ChannelDefinitionSequence, strict=True))
+    channels["III"].FilterHighFrequency = None
+    channels["V1"].ChannelLabel = "V1"
+    channels["V2"].update({"ChannelStatus": "DISCONNECTED", "FilterHighFrequency": 150})
+    channels["V4"].ChannelSourceModifiersSequence = [item(CodeMeaning="Differential signal")]
+    channels["V5"].ChannelLabel = "V7"
+    channels["V6"].ChannelSourceSequence = [item(CodeValue="0", CodeMeaning="Unspecified")]
+    channels["V6"].ChannelLabel = "V8"
+    record.save_as("labelled.dcm")
+    assert list(ecg("labelled.dcm")) == [*TWELVE[:6], "V1", "V3", "V8"]
+    said = capsys.readouterr().out
+    for words in "DISCONNECTED", '"V4" has a modified', '"V5" is also called "V7"', "low_pass = 40":
+        assert words in said
+    channels["I"].FilterHighFrequency = 150
+    record.save_as("mixed.dcm")
+    ecg("mixed.dcm")
+    assert "low-passes of 40 and 150 Hz" in capsys.readouterr().out
+
+
+def test_dicom_samples_may_be_big_endian_and_have_unused_bits():
+    write_dicom(with_twelve(strip()[0]))
+    record = pydicom.dcmread("IM0001")
+    group = record.WaveformSequence[1]
+    for channel in group.ChannelDefinitionSequence:
+        channel.WaveformBitsStored = 14
+    group.WaveformData = (np.frombuffer(group.WaveformData, "<u2") & 0x3FFF).astype(">u2").tobytes()
+    swapped = item(WaveformSequence=[group], SOPClassUID=record.SOPClassUID, SOPInstanceUID="1.2")
+    swapped.file_meta = FileMetaDataset()
+    swapped.file_meta.TransferSyntaxUID = pydicom.uid.ExplicitVRBigEndian
+    swapped.save_as("swapped.dcm", enforce_file_format=True)
+    assert ecg("swapped.dcm").equals(ecg("IM0001"))
