@@ -4,6 +4,7 @@
 
 #include "archive/catalogue.hpp"
 #include "archive/entry.hpp"
+#include "control/source.hpp"
 #include "control/stored.hpp"
 #include "os/archives.hpp"
 #include "protocol/upgrade.hpp"
@@ -14,36 +15,38 @@ namespace {
 struct StoredFit {
   archive::Entry inputs;
   archive::Rank furthest;
-  Job job;  ///< As this release runs it.
+  Job job;                               ///< As this release runs it.
+  std::optional<std::string> hindrance;  ///< Why it can't be taken, though it may be the same fit.
 
   bool is_earlier() const { return is_outdated(std::get<Job>(inputs.state)); }
 };
 
-/// `stored`, as this release runs it. Nothing if the submission is another job, or if this release
-/// would take the stored one to mean something else.
-std::optional<Job> as_upgrade_of(Job stored, const Submission& submission) {
+using control::Likeness;
+
+/// Whether an earlier release settled it, even if this one has gone on with it.
+bool is_from_earlier_release(const Job& stored, const Job& given) {
+  return is_outdated(stored) || (stored.problem.upgraded && stored.numerics == given.numerics &&
+                                 stored.problem.model_version == given.problem.model_version);
+}
+
+Likeness likeness_of(const Job& stored, const Submission& submission) {
   const Job& given = submission.job();
   if (stored.kind != given.kind || stored.problem.model != given.problem.model ||
       stored.problem.grid.shape != given.problem.grid.shape ||
-      !(is_outdated(stored) || (stored.problem.upgraded && stored.numerics == given.numerics &&
-                                stored.problem.model_version == given.problem.model_version)))
-    return std::nullopt;
-  stored.resources = given.resources;
-  stored.label = given.label;
-  stored.accepted = given.accepted;
+      !is_from_earlier_release(stored, given))
+    return Likeness::different;
   try {
     const jobs::Layout layout = layout_of(stored);
     const Job alike = layout == layout_of(given) ? given : submission.job_cut_as(layout);
-    if (control::checksum_of(stored) == control::checksum_of(alike) ||
-        control::have_one_source(stored, alike))
-      return upgraded(std::move(stored));
+    if (control::checksum_of(stored) == control::checksum_of(alike)) return Likeness::same;
+    return control::compare_sources(stored, alike);
   } catch (const Failure& failure) {
     if (failure.kind() == FailureKind::other) throw;
+    return Likeness::different;  // Its file can't be cut in that way.
   }
-  return std::nullopt;
 }
 
-/// All but its `job`.
+/// All but its `job` and `hindrance`.
 std::optional<StoredFit> read_folder(const os::ArchiveReader& reader, const std::string& key) {
   const archive::Catalogue found(reader.list(key), {});
   const std::vector<archive::Stamp> states = found.entries();
@@ -68,11 +71,24 @@ std::optional<StoredFit> stored_fit(const os::ArchiveReader& reader, const std::
         failure.what()));
   }
   if (!fit) return std::nullopt;
-  std::optional<Job> job = as_upgrade_of(std::get<Job>(fit->inputs.state), submission);
-  if (!job) return std::nullopt;
-  fit->job = std::move(*job);
+  const bool is_finished = fit->furthest.stage == archive::Rank::Stage::result;
   // Whoever runs a finished fit again wants this release's result.
-  if (fit->is_earlier() && fit->furthest.stage == archive::Rank::Stage::result) return std::nullopt;
+  if (fit->is_earlier() && is_finished) return std::nullopt;
+  fit->job = std::get<Job>(fit->inputs.state);
+  fit->job.resources = submission.job().resources;
+  fit->job.label = submission.job().label;
+  fit->job.accepted = submission.job().accepted;
+  const Likeness likeness = likeness_of(fit->job, submission);
+  if (likeness == Likeness::different || (likeness == Likeness::unsure && is_finished))
+    return std::nullopt;
+  try {
+    fit->job = upgraded(fit->job);
+    if (likeness == Likeness::unsure)
+      fit->hindrance = "this release can't tell that it is the same job";
+  } catch (const Failure& failure) {
+    if (failure.kind() == FailureKind::other) throw;
+    fit->hindrance = failure.what();
+  }
   return fit;
 }
 
@@ -113,14 +129,22 @@ std::string take_up_earlier_fit(const std::filesystem::path& location, Submissio
   if (fits.empty()) return {};
   // First the one that this release has gone on with already, and then the furthest.
   std::ranges::sort(fits, std::greater(), [](const StoredFit& fit) {
-    return std::tuple(!fit.is_earlier(), fit.furthest, fit.inputs.key);
+    return std::tuple(!fit.hindrance, !fit.is_earlier(), fit.furthest, fit.inputs.key);
   });
   const StoredFit& chosen = fits.front();
+  if (chosen.hindrance) {
+    throw UntakenFit(
+        FailureKind::bad_input,
+        fmt::format(
+            "an earlier release began a fit of the same arrays in {}/{}, which can't go on: "
+            "{}. Finish it with that release, or move that folder away to begin again",
+            location.string(), chosen.inputs.key, *chosen.hindrance));
+  }
   // The inputs are read later, on other threads, whose callers heed an interrupt themselves.
   submission.replace_job(chosen.job, archived_inputs(os::ArchiveReader(location), chosen));
   const auto earlier =
       std::ranges::find_if(fits, [key = archive::key_of(chosen.job)](const StoredFit& fit) {
-        return fit.is_earlier() && archive::key_of(fit.job) == key;
+        return !fit.hindrance && fit.is_earlier() && archive::key_of(fit.job) == key;
       });
   return earlier == fits.end() ? "" : earlier->inputs.key;
 }

@@ -11,9 +11,16 @@
 
 namespace adhex::client {
 
-/// If the archive has such a fit of the same file and arrays, makes that the submission's job.
+/// The archive may have this fit, and starting afresh would drop its iterations unasked.
+class UntakenFit : public Failure {
+ public:
+  using Failure::Failure;
+};
+
+/// If the archive has such a fit of the same keys and arrays, makes that the submission's job.
 /// Gives the key of the earlier release's folder, or an empty one if there is none.
 /// A folder that is refused for good is passed over, with one of the `notes`.
+/// Throws UntakenFit if it has only one that may be the same, or one that this release can't run.
 std::string take_up_earlier_fit(const std::filesystem::path& location, Submission& submission,
                                 const Patience& patience, std::vector<std::string>& notes);
 

@@ -1,60 +1,16 @@
 #include "control/stored.hpp"
 
-#include <nlohmann/json.hpp>
-
 #include <algorithm>
 #include <charconv>
 #include <limits>
 #include <tuple>
 
 #include "base/codec.hpp"
-#include "model/leads.hpp"
 #include "model/registry.hpp"
 #include "protocol/work_meter.hpp"
 
 namespace adhex::control {
 namespace {
-
-/// What a job has recorded of its file, without what has no part in its result.
-struct Source {
-  nlohmann::json keys;
-  std::map<std::string, nlohmann::json> hashes;
-  nlohmann::json given_leads;
-
-  explicit Source(const Job& job)
-      : keys(nlohmann::json::parse(job.provenance.keys, nullptr, false)) {
-    if (!keys.is_object()) return;
-    if (nlohmann::json& inputs = keys["inputs"]; inputs.is_object() && inputs["hashes"].is_object())
-      inputs["hashes"].get_to(hashes);
-    if (keys["inputs"].is_object()) given_leads = keys["inputs"]["lead_fields"];
-    keys.erase("inputs");
-    keys.erase("accept");
-  }
-
-  /// Whether the release works this input out from a velocity that is a number or a file.
-  bool tunes(const std::string& input) const {
-    for (const auto& [conductivity, velocity] : velocity_names) {
-      if (input != conductivity && input != fit::guess_name(conductivity)) continue;
-      for (const char* table : {"model", "tissue"}) {
-        const nlohmann::json::json_pointer key(fmt::format("/{}/{}", table, velocity));
-        if (keys.contains(key)) return !keys[key].dump().starts_with("\"<");
-      }
-    }
-    return false;
-  }
-
-  /// Whether this input is a lead field from a file, or with `from_anywhere` any lead field. Not
-  /// every release takes its constant off.
-  bool shifts(const std::string& input, bool from_anywhere) const {
-    const nlohmann::json::json_pointer fields("/signals/lead_fields");
-    if (!keys.contains(fields)) return false;
-    for (int number = 0; const nlohmann::json& field : keys[fields]) {
-      if (input == model::lead_field_name(number++))
-        return from_anywhere || !field.dump().starts_with("\"<");
-    }
-    return false;
-  }
-};
 
 bool is_in_any(const auto& ranges, JobId id) {
   return std::ranges::any_of(
@@ -108,39 +64,6 @@ Hash checksum_of(Job job) {
     if (only_reports(*beat.recording)) beat.recording.reset();
   }
   return checksum(encode(job).view());
-}
-
-Hash hash_of_lead_fields(const Job& job) {
-  std::vector<std::vector<Hash>> fields;
-  for (int number = 0; job.inputs.contains(model::lead_field_name(number)); ++number)
-    fields.push_back(job.inputs.at(model::lead_field_name(number)));
-  return checksum(encode(fields).view());
-}
-
-// `other` is the later. It may hash more files, and state that its sites are pinned. The hash of an
-// array in memory may leave out its strides, so the inputs are compared too. But of the same files,
-// a fit may now leave out other points, and take more fields from the one that it continues.
-bool have_one_source(const Job& one, const Job& other) {
-  const Source before(one);
-  Source now(other);
-  const nlohmann::json::json_pointer pinned("/fit/pinned");
-  if (!before.keys.contains(pinned) && now.keys.contains(pinned) && now.keys[pinned] == true &&
-      one.fit.sources.size() == other.fit.sources.size())
-    now.keys["fit"].erase("pinned");
-  const bool of_files = std::ranges::none_of(
-      now.hashes, [](const auto& hash) { return hash.first.starts_with('<'); });
-  const bool one_model = model::is_built_in(one.problem.model) ||
-                         one.problem.model_version == other.problem.model_version;
-  const bool same_leads = now.given_leads == hash_of_lead_fields(one).hex();
-  const auto is_alike = [&](const auto& input) {
-    const auto found = other.inputs.find(input.first);
-    return found == other.inputs.end() || found->second == input.second ||
-           before.tunes(input.first) || before.shifts(input.first, same_leads);
-  };
-  return before.keys.is_object() && before.keys == now.keys &&
-         std::ranges::includes(now.hashes, before.hashes) && one_model && one.kind == other.kind &&
-         one.label == other.label && one.resources.fields() == other.resources.fields() &&
-         ((of_files && one.kind == JobKind::fit) || std::ranges::all_of(one.inputs, is_alike));
 }
 
 template <class T>

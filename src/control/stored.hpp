@@ -83,9 +83,13 @@ struct JobRecord {
   Pause pause = Pause::none;
   bool keeps_job = false;  ///< It has no outcome, and yet a ResultRecord.
   std::optional<ArchiveUse> archive;
-  ArchiveNews archive_news;  ///< It is recorded only along with other changes.
+  ArchiveNews archive_news;    ///< It is recorded only along with other changes.
+  std::uint32_t numerics = 0;  ///< Of the release that made `checksum`. It is 0 before format 8.
+  /// By the latest submission with its key. Before format 8 only the job itself has that.
+  std::optional<Accepted> accepted;
   ADHEX_FIELDS(summary, token, steps, beats, bytes, stop, outputs, epoch, position, seconds,
-               checksum, attended, abandoned, pause, keeps_job, archive, archive_news)
+               checksum, attended, abandoned, pause, keeps_job, archive, archive_news, numerics,
+               accepted)
 
   bool has_outcome() const { return summary.state == JobState::done || !outputs.empty(); }
   bool has_result_record() const { return has_outcome() || keeps_job; }
@@ -221,10 +225,6 @@ bool is_upkeep(std::string_view key);
 }  // namespace keys
 
 Hash checksum_of(Job job);
-/// Of those inputs' pieces. A job records what this would be without setup::LeadConstants.
-Hash hash_of_lead_fields(const Job& job);
-/// Whether one job file, with the same arrays, gave both. Two releases may prepare it differently.
-bool have_one_source(const Job& one, const Job& other);
 
 /// The value of a setback that replaces these records. Throws a Failure if it can't read them.
 /// Give the records that are `restored` only if those are of the same life, and earlier.

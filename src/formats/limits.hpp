@@ -7,7 +7,7 @@ namespace adhex::formats {
 
 inline constexpr std::uint64_t most_array_values = 3 * limits::cells;
 inline constexpr std::size_t most_job_file_bytes = 8 * limits::mebibyte;
-/// A longer job file is not kept with its result, so that it crowds no job out of its record.
+/// Longer keys are recorded without their long lists, so that they crowd no job out of its record.
 inline constexpr std::size_t most_recorded_bytes = limits::mebibyte / 4;
 inline constexpr int deepest_job_file = 16;
 inline constexpr std::size_t most_table_bytes = 64 * limits::mebibyte;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/fingerprint.hpp"
+#include "control/source.hpp"
 #include "placement/placer.hpp"
 #include "protocol/footprint.hpp"
 #include "protocol/limits.hpp"
@@ -250,12 +251,17 @@ CallHandler::Served CallHandler::repeat(Open& open, const JobRecord& made) {
       return jobs::Submitted{.earlier = layout_of(stored)};
     return take(open, {},
                 checksum_of(stored) == checksum_of(sent) ||
-                    (earlier && control::have_one_source(stored, sent)));
+                    (earlier && control::compare_sources(stored, sent) == control::Likeness::same));
   };
   const JobId id = made.summary.id;
   if (context_.specs.awaits(id)) return std::nullopt;
   if (!has_ended(made.summary.state)) return compare(context_.job_table.live().at(id).job);
-  if (!made.has_result_record()) return take(open, {});
+  if (!made.has_result_record()) {
+    // Another release's checksum shows nothing, and no result can be mistaken for this job's.
+    return take(open, {},
+                made.numerics < numerics_version && made.summary.kind == sent.kind &&
+                    std::cmp_equal(made.beats, sent.problem.beats.size()));
+  }
   return load_result(open, id, [=](const ResultRecord& result) { return compare(result.job); });
 }
 
@@ -336,6 +342,8 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
              record->summary.queue != queue) {
     bad_input("the key was used for job {}, which is another job or in another queue",
               record->summary.id);
+  } else {
+    context_.job_table.accept(record->summary.id, call.job.accepted);
   }
   return jobs::Submitted{.id = record->summary.id,
                          .queue = record->summary.queue,
@@ -396,7 +404,9 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::GetResult& call) 
     refuse("job {} was {}: {}", call.id, name_of(summary.state), summary.reason);
   }
   return load_result(open, call.id,
-                     [this, summary, seal, preview = !released || !done](ResultRecord result) {
+                     [this, summary, seal, preview = !released || !done,
+                      accepted = record.accepted](ResultRecord result) {
+                       if (accepted) result.job.accepted = *accepted;
                        result.outcome.saved &= !context_.records.health().lone;
                        return jobs::Result{summary, std::move(result.job),
                                            std::move(result.outcome), preview, seal};

@@ -242,6 +242,8 @@ const JobRecord& JobTable::add(const std::string& user, const std::string& token
                                          static_cast<int>(job.problem.beats.size()),
                                          spec.value.size()};
   kept_[id].checksum = checksum_of(job);
+  kept_[id].numerics = numerics_version;
+  kept_[id].accepted = job.accepted;
   kept_[id].summary.date = job.provenance.date;
   kept_[id].attended = tie.attended || tie.pauses;
   kept_[id].pause = tie.pauses ? Pause::wanted : Pause::none;
@@ -252,6 +254,12 @@ const JobRecord& JobTable::add(const std::string& user, const std::string& token
       {{to_record(keys::count, id), to_record(keys::of(keys::job, id), record), std::move(spec)}});
   changed_();
   return record;
+}
+
+void JobTable::accept(JobId id, const Accepted& doubts) {
+  JobRecord& record = kept_.at(id);
+  if (std::exchange(record.accepted, doubts) != doubts)
+    recorder_.change({{to_record(keys::of(keys::job, id), record)}});
 }
 
 void JobTable::pause(LiveJob& live, const Outcome& shown) {

@@ -81,6 +81,8 @@ class JobTable {
   void show_last_save(placement::LiveJob& live);
   void note_crash(placement::LiveJob& live, const NodeName& node);
   void ask_to_stop(JobId id);
+  /// From now on its result is judged with these.
+  void accept(JobId id, const Accepted& doubts);
   /// The job's archive `has` this state, and the job may have `taken_up` from it.
   void note_archived(JobId id, const std::string& has, bool taken_up);
   void warn_of_archive(JobId id, const std::string& warning);

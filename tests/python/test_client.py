@@ -23,6 +23,7 @@ from harness import (
     write_endless_job,
     write_long_fit,
 )
+from sheet import sheet
 from tiny import SIGMA_L, tiny_job
 
 
@@ -192,3 +193,18 @@ with adhex.Cluster(threads=1) as cluster:
 def test_a_forked_child_uses_its_parents_cluster_and_leaves_it_running() -> None:
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
     subprocess.run([sys.executable, "-c", FORKING], check=True, env=environment, timeout=PATIENCE)
+
+
+def test_a_keys_result_is_judged_by_the_doubts_that_it_was_last_given(
+    local: adhex.Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delenv("ADHEX_ACCEPT", raising=False)
+    keys = sheet(time={"duration": 30, "trace_interval": 0.5}, signals={"positions": [[3, 3, 1]]})
+    beat = keys["beat"][0] | {"observed_signals": local.run(keys)["signals_0"] / 1000}
+    keys |= {"kind": "gradient", "beat": [beat]}
+    first = local.submit(keys, key="doubted")
+    with pytest.raises(adhex.BadInputError, match='"units"'):
+        first.result()
+    again = local.submit(keys | {"accept": ["units"]}, key="doubted")
+    assert again.id == first.id
+    assert again.result().info["loss"] > 0

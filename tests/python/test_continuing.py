@@ -300,3 +300,26 @@ def test_fitted_velocities_carry_over_to_another_cell_model(local: adhex.Cluster
     far = np.s_[18:32, 16:28]
     times = fit.activation()[far].ravel(), local.run(other).activation()[far].ravel()
     assert np.polyfit(*times, 1)[0] == pytest.approx(1, abs=0.07)
+
+
+@pytest.mark.parametrize("receivers", [0, 7000])
+def test_a_fits_offset_is_reused_for_the_same_values_only(
+    local: adhex.Cluster, receivers: int, tmp_path: Path
+) -> None:
+    """With that many receivers, the keys are too long to be recorded whole."""
+    truth = heart((2, 2, 0), sigma_l=0.25, sigma_t=0.12)
+    np.save(tmp_path / "late.npy", local.run(truth).activation() + 7)
+    beat = truth.keys["beat"][0] | {"observed": str(tmp_path / "late.npy")}
+    if receivers:
+        beat["receivers"] = (np.random.default_rng(0).random((receivers, 3)) * [7, 7, 0]).tolist()
+    job = freeing(truth.replace(kind="fit", beat=[beat]), "sigma_l", iterations=1, pinned=True)
+    fit = local.run(job)
+
+    def offset(observed: Any) -> Any:
+        beats = [beat | {"observed": observed}]
+        later = job.replace(kind="gradient", beat=beats, fit={"continue_from": fit})
+        return local.run(later).info["beats"][0]["offset"]
+
+    assert offset(beat["observed"]) == pytest.approx(7, abs=0.1)
+    assert offset({"data": beat["observed"], "offset": 0}) == pytest.approx(7, abs=0.1)
+    assert offset({"data": beat["observed"], "offset": -7}) == pytest.approx(0, abs=0.1)

@@ -1,6 +1,6 @@
 """Writes an archive for the tests beside it: make.py KIND-N.tar.xz.
 
-KIND is format, busy, fitting, archived or unreached. Run it with PYTHONPATH=tests/support.
+KIND is format, busy, fitting, signals, archived or unreached. Run it with PYTHONPATH=tests/support.
 ADHEX_PROGRAM is the release that stores.
 Once a format has been released its archives stay as they are, and a new format gets new ones.
 """
@@ -18,6 +18,7 @@ from pathlib import Path
 
 from archived import leave_an_archive, leave_unreached_points
 from busy import keep_busy
+from fits_to_signals import leave_fits_to_signals
 from fitting import keep_fitting
 from harness import LastingCluster, adhex, lasting_cluster, wait_until, write_job
 
@@ -65,7 +66,8 @@ def make(root: Path, work: Callable[[LastingCluster, Path], None]) -> None:
         pass
     shutil.rmtree(file.parent / "nodes")
     file.write_text(file.read_text().replace("127.0.0.1", OLD_HOST))
-    with lasting_cluster(file.parent, nodes=3) as cluster:
+    more = ("--archive", root / "vault") if work is leave_fits_to_signals else ()
+    with lasting_cluster(file.parent, nodes=3, more=more) as cluster:
         work(cluster, root)
     about = {"id": tomllib.loads(file.read_text())["id"], "by": adhex("--version").stdout.strip()}
     (root / "about.json").write_text(json.dumps(about))
@@ -80,6 +82,7 @@ if __name__ == "__main__":
     target = Path(__file__).with_name(sys.argv[1])
     with tempfile.TemporaryDirectory() as folder:
         kinds = {"format": use, "busy": keep_busy, "fitting": keep_fitting}
+        kinds["signals"] = leave_fits_to_signals
         kind = target.name.split("-")[0]
         if kind == "archived":
             leave_an_archive(Path(folder))

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <span>
 
+#include "control/source.hpp"
 #include "formats/arrays/columns.hpp"
 #include "formats/arrays/dtype.hpp"
 #include "formats/arrays/elements.hpp"
@@ -194,6 +195,14 @@ Hash hash_of(const Arrays& arrays, const std::string& name) {
                       [&] { return checksum_of_file(array_file_of(arrays.folder / name)); });
 }
 
+std::string shift_by(const Options& description) {
+  const auto stated = [&](const char* key) {
+    return description.contains(key) ? description.at(key) : "";
+  };
+  return fmt::format("{}{}", parse_number(stated("offset")).value_or(0) + 0.0,
+                     stated("frame") == "LPS" ? " in LPS" : "");
+}
+
 RecordingMark mark_of_recording(const Arrays& arrays, const std::string& name) {
   return Memo::recall(arrays.memo_for(name), "values " + name, [&] {
     const ArrayPtr array =
@@ -206,7 +215,8 @@ RecordingMark mark_of_recording(const Arrays& arrays, const std::string& name) {
     const std::string unit = effect_of_unit(unit_of_recording(with_clock_as_axis(*array, {})));
     const auto gain = array->declared.find("gain");
     const bool has_gain = gain != array->declared.end() && parse_number(gain->second) != 1;
-    return RecordingMark{sum.result().hex(), has_gain ? gain->second + " * " + unit : unit};
+    return RecordingMark{sum.result().hex(), has_gain ? gain->second + " * " + unit : unit,
+                         shift_by(array->declared)};
   });
 }
 
@@ -263,8 +273,8 @@ void record(const JobFile& file, Prepared& prepared) {
     for (const FieldSpec& recording : recordings_of(beat)) {
       const std::string& name = *recording.array();
       if (!prepared.hashes.contains(name)) continue;
-      const auto [values, unit] = mark_of_recording(file.arrays, name);
-      marks[recording.key] = {{"values", values}, {"unit", unit}};
+      const auto [values, unit, shift] = mark_of_recording(file.arrays, name);
+      marks[recording.key] = {{"values", values}, {"unit", unit}, {"shift", shift}};
       if (prepared.follows_turned && std::ranges::count(prepared.turned, name) > 0)
         marks[recording.key]["orients"] = true;
     }
@@ -276,8 +286,7 @@ void record(const JobFile& file, Prepared& prepared) {
         !file.arrays.memory.contains(name) && std::ranges::count(prepared.turned, name) > 0)
       keys["inputs"]["orienting"][name] = image.key;
   }
-  const bool hands_on = file.kind == JobKind::fit && !file.fit.unfitted.empty();
-  if (hands_on) {
+  if (file.kind == JobKind::fit && !file.fit.unfitted.empty()) {
     keys["inputs"]["continued_fields"] = file.fit.unfitted;
     for (const auto& [name, bounds] : file.fit.earlier_bounds) keys["fit"]["bounds"][name] = bounds;
   }
@@ -285,14 +294,9 @@ void record(const JobFile& file, Prepared& prepared) {
     if (std::ranges::count(prepared.turned, replaced[key].get<std::string>()) == 0) continue;
     keys["inputs"]["replaced"][key] = replaced[key];
   }
-  std::string text = keys.dump(-1, ' ', false, Json::error_handler_t::replace);
-  if (text.size() <= most_recorded_bytes) {
-    prepared.job.provenance.keys = std::move(text);
-  } else if (hands_on) {
-    prepared.notes.emplace_back(
-        "the job's keys are too long to record, so its result will hold only the fields that it "
-        "fits. Put long lists into files");
-  }
+  const auto as_text = [&] { return keys.dump(-1, ' ', false, Json::error_handler_t::replace); };
+  if (as_text().size() > most_recorded_bytes) control::abridge(keys);
+  prepared.job.provenance.keys = as_text();
   stamp(prepared.job);
 }
 

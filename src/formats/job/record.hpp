@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "formats/arrays/options.hpp"
 #include "formats/job/prepared.hpp"
 
 namespace adhex::formats {
@@ -24,7 +25,10 @@ Hash hash_of(const Arrays& arrays, const std::string& name);
 struct RecordingMark {
   std::string values;  ///< A hash of those and their places, whatever their file, type or order.
   std::string unit;    ///< The factor that converts them, or else the unit's name.
+  std::string shift;   ///< See shift_by().
 };
+/// How a description moves the values and their places.
+std::string shift_by(const Options& description);
 RecordingMark mark_of_recording(const Arrays& arrays, const std::string& name);
 
 /// Each under its key within the beat. The first is the one that tells the beat best.

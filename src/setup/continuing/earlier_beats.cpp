@@ -32,9 +32,13 @@ bool is_in_memory(const std::string& name) { return name.starts_with('<'); }
 struct Marks {
   Names hashes;
   std::string unit;
+  std::string shift;  ///< Up to 0.6.0, only the name of a file tells it.
 
   bool are_of_the_same(const Marks& other) const {
-    return (unit.empty() || other.unit.empty() || unit == other.unit) &&
+    const auto agree = [](const std::string& one, const std::string& another) {
+      return one.empty() || another.empty() || one == another;
+    };
+    return agree(unit, other.unit) && agree(shift, other.shift) &&
            std::ranges::find_first_of(hashes, other.hashes) != hashes.end();
   }
 };
@@ -57,8 +61,9 @@ Names hashes_of_source(const Arrays& arrays, const std::string& name, const std:
 
 Marks own_marks(const Arrays& arrays, const std::string& name, bool as_memory) {
   try {
-    const auto [values, unit] = mark_of_recording(arrays, name);
-    Marks marks{hashes_of_source(arrays, name, hash_of(arrays, name).hex(), as_memory), unit};
+    const auto [values, unit, shift] = mark_of_recording(arrays, name);
+    Marks marks{hashes_of_source(arrays, name, hash_of(arrays, name).hex(), as_memory), unit,
+                shift};
     marks.hashes.push_back(values);
     return marks;
   } catch (const Failure& failure) {
@@ -104,7 +109,10 @@ std::vector<Signs> earlier_signs(const EarlierResult& earlier,
     signs.push_back(signs_of(beat, [&](const FieldSpec& recording) {
       const Entry hash = Entry(&hashes, "inputs.hashes").peek(*recording.array());
       const std::string mark = path_of_mark(signs.size(), recording);
-      Marks marks{.unit = text_at(earlier, mark + "unit")};
+      Marks marks{.unit = text_at(earlier, mark + "unit"),
+                  .shift = text_at(earlier, mark + "shift")};
+      if (marks.shift.empty() && !is_in_memory(*recording.array()))
+        marks.shift = shift_by(split_options(*recording.array()).options);
       if (hash.is_text())
         marks.hashes = hashes_of_source(arrays, *recording.array(), hash.text(), as_memory);
       marks.hashes.push_back(text_at(earlier, mark + "values"));

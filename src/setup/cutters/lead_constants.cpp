@@ -4,7 +4,8 @@
 #include <mutex>
 #include <ranges>
 
-#include "control/stored.hpp"
+#include "control/source.hpp"
+#include "protocol/piece.hpp"
 
 namespace adhex::setup {
 namespace {
