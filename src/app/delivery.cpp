@@ -76,6 +76,36 @@ fs::path take_place(const fs::path& later, const fs::path& earlier) {
   return failed ? later : earlier;
 }
 
+void replace_result(const fs::path& folder, bool is_unfinished,
+                    const std::function<void(const fs::path&)>& write) {
+  std::error_code error;
+  const fs::path place = fs::canonical(folder, error);
+  if (error) return write(folder);  // The user has moved it away.
+  const fs::path later = place_beside(place, "-resumed");
+  write(later);
+  if (is_unfinished &&
+      description_in(later)["history"].size() < description_in(place)["history"].size()) {
+    fs::remove_all(later, error);
+    return print_note(fmt::format("{} has more iterations, and stays as it is", folder.string()));
+  }
+  const fs::path earlier = place_beside(place, "-interrupted");
+  fs::rename(place, earlier, error);
+  if (!error) fs::rename(later, place, error);
+  if (error) {
+    fail("cannot replace {}: {}. The result is in {} instead", folder.string(), error.message(),
+         later.string());
+  }
+  for (const fs::path& file : fs::directory_iterator(place, error))
+    fs::remove(earlier / file.filename(), error);
+  if (!fs::remove(earlier, error))
+    print_note(fmt::format("other files of {} are now in {}", folder.string(), earlier.string()));
+}
+
+std::string job_hash_in(const fs::path& folder) {
+  const Json hash = description_in(folder)["job_hash"];
+  return hash.is_string() ? hash.get<std::string>() : "";
+}
+
 bool has_result(const fs::path& folder) { return description_in(folder)["digest"].is_string(); }
 
 bool has_result(const fs::path& folder, const formats::Result& result) {

@@ -18,6 +18,13 @@ std::filesystem::path place_beside(const std::filesystem::path& folder, const st
 std::filesystem::path take_place(const std::filesystem::path& later,
                                  const std::filesystem::path& earlier);
 
+/// Has `write` make a result in place of the one in `folder`. If the new one `is_unfinished` too,
+/// the one with more iterations stays. Files that the new one lacks are kept beside `folder`.
+void replace_result(const std::filesystem::path& folder, bool is_unfinished,
+                    const std::function<void(const std::filesystem::path&)>& write);
+
+/// The archive::key_of() the job whose result the folder has, or else nothing.
+std::string job_hash_in(const std::filesystem::path& folder);
 /// Whether the folder has a finished result of any job.
 bool has_result(const std::filesystem::path& folder);
 /// Whether it has this one. Jobs that differ only in labels, places or times may share a digest.

@@ -9,6 +9,7 @@
 #include "archive/catalogue.hpp"
 #include "archive/entry.hpp"
 #include "client/archive_folder.hpp"
+#include "client/earlier_fit.hpp"
 #include "client/estimate.hpp"
 #include "os/archives.hpp"
 #include "os/caller.hpp"
@@ -18,6 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+const std::string suffix = ".adhex-progress";
 constexpr auto longest_unkept_run = std::chrono::seconds(5);
 /// Three states at most are in the folder, and the nodes' own copy may share their disk.
 constexpr std::uint64_t copies_to_have_room_for = 4;
@@ -39,14 +41,36 @@ bool has_state(const fs::path& jobs_folder) {
 }  // namespace
 
 KeptProgress::KeptProgress(const fs::path& out, client::Submission& submission)
-    : folder_(name_beside(out, ".adhex-progress")),
+    : out_(out),
+      folder_(name_beside(out, suffix)),
       submission_(submission),
       use_{.location = folder_,
            .period = std::chrono::seconds(static_cast<int>(client::default_archive_seconds)),
            .keeps = ArchiveUse::Keeps::iterations_on_call} {
-  if (is_there_and_ours()) open(submission);
+  if (is_there_and_ours()) {
+    const std::string written = job_hash_in(out);
+    const bool is_unfinished = std::ranges::count(listing_of(folder_), written) > 0;
+    open(submission);
+    has_stopgap_ = is_unfinished &&
+                   (written == archive::key_of(submission.job()) || written == use_.earlier_key);
+  }
   if (use_.keeps == ArchiveUse::Keeps::iterations_on_call)
     due_ = client::Clock::now() + longest_unkept_run;
+}
+
+bool KeptProgress::lies_beside(const fs::path& out) {
+  std::error_code unknown;
+  return fs::is_directory(name_beside(out, suffix), unknown);
+}
+
+void KeptProgress::mark_unfinished() const {
+  try {
+    std::error_code unknown;
+    fs::create_directories(folder_.parent_path(), unknown);
+    os::ArchiveReader(folder_).prepare(archive::key_of(submission_.job()));
+  } catch (const Failure& failure) {
+    print_note(fmt::format("warning: the same command can't go on, since {}", failure.what()));
+  }
 }
 
 void KeptProgress::open(client::Submission& submission) {
@@ -64,6 +88,8 @@ void KeptProgress::open(client::Submission& submission) {
     use_.keeps = ArchiveUse::Keeps::iterations;
     print_note(fmt::format("the fit goes on from {}", folder_.native()));
   } catch (const os::Interrupted&) {
+    throw;
+  } catch (const client::UntakenFit&) {
     throw;
   } catch (const Failure& failure) {
     print_note(fmt::format("warning: the fit starts afresh, since {}", failure.what()));
@@ -123,7 +149,7 @@ void KeptProgress::leave() const {
     print_note(
         fmt::format("the fit's progress stays in {}, and the same command goes on from there",
                     folder_.native()));
-  } else if (use_.earlier_key.empty()) {
+  } else if (use_.earlier_key.empty() && job_hash_in(out_) != archive::key_of(submission_.job())) {
     remove();
   }
 }

@@ -24,6 +24,7 @@ struct RunOptions : JobOptions {
   bool reference = false;
   std::optional<std::string> archive;
   double archive_seconds = client::default_archive_seconds;
+  bool may_have_stopgap = false;  ///< In --out: see KeptProgress. Only the prepared job can tell.
 };
 
 struct Stopped : Reported {
@@ -36,8 +37,9 @@ void present(const formats::Result& result, const RunOptions& options) {
   try {
     options.output.write_timeline(result);
   } catch (const Failure&) {
-    // A command with an archive may have been given before, or twice at once.
-    if (!options.archive || !std::filesystem::is_regular_file(timeline.value_or(""))) throw;
+    // The command may have been given before, or twice at once.
+    const bool may_repeat = options.archive || options.may_have_stopgap;
+    if (!may_repeat || !std::filesystem::is_regular_file(timeline.value_or(""))) throw;
     print_note(fmt::format("{} exists already, and stays as it is", timeline.value_or("")));
   }
 }
@@ -112,15 +114,24 @@ formats::Result run_session(const RunOptions& options, client::Submission& submi
   }
 }
 
+bool keeps_progress(const RunOptions& options, const formats::JobFile& file) {
+  return file.kind == JobKind::fit && options.is_local() && !options.archive && !options.reference;
+}
+
 /// The nodes have ended before their files are removed.
 formats::Result run_keeping_progress(const RunOptions& options, client::Submission& submission) {
   KeptProgress progress(options.output.folder, submission);
   try {
+    if (options.may_have_stopgap && !progress.has_stopgap()) options.output.check();
     formats::Result result = run_session(options, submission, &progress);
     progress.remove();
     return result;
   } catch (const Stopped&) {
-    progress.remove();
+    if (is_told_to_end()) {
+      progress.leave();
+    } else {
+      progress.remove();
+    }
     throw;
   } catch (const std::exception&) {
     progress.leave();
@@ -134,8 +145,7 @@ formats::Result run_on_nodes(const RunOptions& options, const formats::JobFile& 
   constexpr auto time_to_prove_sound = std::chrono::minutes(10);
   client::Submission submission = options.prepare(file);
   print_notes(submission.prepared());
-  if (submission.job().kind == JobKind::fit && options.is_local() && !options.archive)
-    return run_keeping_progress(options, submission);
+  if (keeps_progress(options, file)) return run_keeping_progress(options, submission);
   RunOptions next = options;
   for (client::Clock::time_point on_trial_until;;
        on_trial_until = client::Clock::now() + time_to_prove_sound) {
@@ -168,13 +178,17 @@ formats::Result run_reference(const RunOptions& options, const formats::JobFile&
   return result;
 }
 
-void run(const RunOptions& options) {
+void run(const RunOptions& given) {
+  RunOptions options = given;
   if (options.slurm) {
     client::slurm::count_machines();  // Outside an allocation, say so before any input is read.
     take_sigterm_as_notice();
   }
   const formats::JobFile file = setup::read_job_file(options.job);
-  if (!may_be_repeated(options)) options.output.check();
+  const std::string& out = options.output.folder;
+  options.may_have_stopgap =
+      keeps_progress(options, file) && KeptProgress::lies_beside(out) && has_result(out);
+  if (!may_be_repeated(options) && !options.may_have_stopgap) options.output.check();
   const auto runner = options.reference ? run_reference : run_on_nodes;
   const formats::Result result = runner(options, file);
   present(result, options);

@@ -123,13 +123,17 @@ formats::Result Session::write_result(const std::filesystem::path& folder,
   formats::Result written;
   const auto write = [&](const std::filesystem::path& place, bool even_if_doubted) {
     const client::Download download{.format = format, .even_if_doubted = even_if_doubted};
+    const auto fetch = [&](const std::filesystem::path& to) {
+      written = client_.write_result(job_, to, download);
+    };
+    const bool replaces = progress_ != nullptr && progress_->has_stopgap() && place == folder;
+    const auto put = [&] { replaces ? replace_result(place, is_stopped_, fetch) : fetch(place); };
     try {
-      written = client_.write_result(job_, place, download);
+      put();
     } catch (const formats::Unwritable&) {
       if (progress_ != nullptr) {
-        if (!progress_->remove()) throw;
-        written = client_.write_result(job_, place, download);  // That may have taken its room.
-        return;
+        if (is_told_to_end() || !progress_->remove()) throw;
+        return put();  // The progress may have taken its room.
       }
       // A command with an archive may have been given twice at once.
       const auto found = tie_.archive && !even_if_doubted ? result_in(place, format) : std::nullopt;
@@ -167,6 +171,8 @@ std::optional<formats::Result> Session::result_in(const std::filesystem::path& f
 bool Session::stop() {
   resume_after_interrupt();
   if (!client_.end(job_, true)) return false;
+  is_stopped_ = true;
+  if (progress_ != nullptr && is_told_to_end()) progress_->mark_unfinished();
   print_note(submission_.job().kind == JobKind::fit
                  ? "stopping the fit at its last finished iteration; a second Ctrl-C gives that up"
                  : "writing the result, which is ready; a second Ctrl-C gives it up");

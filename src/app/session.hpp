@@ -78,6 +78,7 @@ class Session {
   std::vector<client::JobRef> abandoned_;  ///< They may have iterations that the archive lacks.
   client::Client::Watcher display_;
   jobs::Tie tie_;
+  bool is_stopped_ = false;
   bool delivered_ = false;
   std::optional<Preview> preview_;  ///< The last that was written.
 };

@@ -13,6 +13,11 @@ std::atomic<bool>& interrupt_flag() {
   return flag;
 }
 
+std::atomic<int>& first_signal() {
+  static std::atomic<int> number = 0;
+  return number;
+}
+
 enum class Notice : std::uint8_t { unexpected, expected, given };
 
 std::atomic<Notice>& batch_notice() {
@@ -29,6 +34,7 @@ void on_interrupt(int number) {
   const bool is_notice = number == SIGTERM && batch_notice() != Notice::unexpected;
   if (is_notice) batch_notice() = Notice::given;
   if (client::Clock::time_point none; first.compare_exchange_strong(none, now)) {
+    first_signal() = number;
     interrupt_flag() = true;
   } else if (number != SIGHUP && !is_notice && now - first.load() > moment) {
     std::signal(number, SIG_DFL);
@@ -56,6 +62,8 @@ client::Patience terminal_patience() {
 }
 
 void resume_after_interrupt() { interrupt_flag() = false; }
+
+bool is_told_to_end() { return first_signal() == SIGTERM || first_signal() == SIGHUP; }
 
 void take_sigterm_as_notice() { batch_notice() = Notice::expected; }
 

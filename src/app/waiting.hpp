@@ -14,6 +14,8 @@ client::Patience terminal_patience();
 
 /// Lets the waits go on after an interrupt. The next one still ends the process at once.
 void resume_after_interrupt();
+/// Whether the interrupt was SIGTERM or SIGHUP, as from a reboot. Only Ctrl-C is surely the user's.
+bool is_told_to_end();
 
 /// Slurm sends SIGTERM as a notice, and again at the end. From now on it never counts as a second.
 void take_sigterm_as_notice();

@@ -88,6 +88,44 @@ def test_an_interrupt_still_writes_the_last_iteration(fit, tmp_path):
     assert not run.archive.exists()
 
 
+def end_in_order(process, number=signal.SIGTERM):
+    process.send_signal(number)
+    assert "what the job had finished is written" in finish(process, 1).stderr
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+def test_the_same_command_replaces_what_a_reboot_had_it_write(fit, tmp_path, number):
+    run = PlainRun(fit[0], tmp_path)
+    end_in_order(run.start_keeping(), number)
+    stopgap = read_result(run.out)
+    assert 1 < len(stopgap["history"]) < len(fit[1]["history"])
+    other = PlainRun(write_job(tmp_path / "other", kind="fit", iterations=1), tmp_path)
+    assert "already exists" in finish(other.start(), 2).stderr
+    assert read_result(run.out) == stopgap
+    (run.out / "notes.txt").touch()
+    result, said = run.finish(nodes=1)
+    assert "taken from the archive: iteration" in said
+    assert result["digest"] == fit[1]["digest"]
+    assert [file.name for file in (tmp_path / "out-interrupted").iterdir()] == ["notes.txt"]
+    assert not run.archive.exists()
+    assert "already exists" in finish(run.start(), 2).stderr
+
+
+def test_a_reboot_that_finds_nothing_kept_loses_no_written_iteration(fit, tmp_path):
+    run = PlainRun(fit[0], tmp_path)
+    rows = []
+    for iteration in "9", "1":
+        process = run.start()
+        assert any(line.split()[0] == iteration for line in process.stderr)
+        end_in_order(process)
+        rows.append(len(read_result(run.out)["history"]))
+        for file in run.files():
+            file.unlink()
+    assert rows[1] >= rows[0]
+    assert run.finish(nodes=1)[0]["digest"] == fit[1]["digest"]
+    assert [folder.name for folder in tmp_path.glob("out*")] == ["out"]
+
+
 @pytest.mark.parametrize("fault", ["a file", "read-only", "full", "hangs"])
 def test_a_place_that_fails_does_not_fail_the_run(
     fit, tmp_path, monkeypatch, faulty_library, fault
