@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 
 #include "formats/blame.hpp"
 #include "formats/job/record.hpp"
@@ -55,6 +56,8 @@ class Files {
     return writing_to(folder_, [&] { return create_array_file(path(), name, frame, format_); });
   }
   fs::path path() const { return draft_.path(); }
+  const fs::path& folder() const { return folder_; }
+  ArrayFormat format() const { return format_; }
   void publish() const {
     writing_to(folder_, [&] { draft_.publish("result.json"); });
   }
@@ -87,6 +90,24 @@ void write_points(const Files& files, Result& result, int beat, Canvases& canvas
   }
 }
 
+/// All that a folder has of arrays and tables. `result` gets notes on them.
+Canvases write_arrays(const Files& files, Result& result, int threads) {
+  Canvases canvases;
+  for (const ResultArray& array : assembled_arrays(result)) {
+    add_canvases(array, files.create(file_stem(array), frame_of(result.job.problem, array)),
+                 canvases);
+  }
+  assemble(result, canvases, threads);
+  for (int beat = 0; beat < std::ssize(result.outcome.beats); ++beat) {
+    write_points(files, result, beat, canvases, threads);
+    if (files.format() == ArrayFormat::vti && canvases.contains(model::frame_name(beat, 0)))
+      files.write(model::movie_name(beat) + ".pvd", pvd_text(result.job.problem, beat));
+  }
+  if (files.format() == ArrayFormat::nifti)
+    writing_to(files.folder(), [&] { write_value_masks(files.path(), result, canvases); });
+  return canvases;
+}
+
 }  // namespace
 
 void check_result_folder(const fs::path& folder) {
@@ -103,21 +124,8 @@ void write_own_folder(const fs::path& folder, const std::function<void(const fs:
 MapScores write_result_folder(const fs::path& folder, const Result& result, ArrayFormat format,
                               int threads) {
   const Files files(folder, format);
-  Canvases canvases;
-  for (const ResultArray& array : assembled_arrays(result)) {
-    add_canvases(array, files.create(file_stem(array), frame_of(result.job.problem, array)),
-                 canvases);
-  }
-  assemble(result, canvases, threads);
   Result noted = result;
-  for (int beat = 0; beat < std::ssize(result.outcome.beats); ++beat) {
-    write_points(files, noted, beat, canvases, threads);
-    if (format == ArrayFormat::vti && canvases.contains(model::frame_name(beat, 0)))
-      files.write(model::movie_name(beat) + ".pvd", pvd_text(result.job.problem, beat));
-  }
-  if (format == ArrayFormat::nifti) {
-    writing_to(folder, [&] { write_value_masks(files.path(), noted, canvases); });
-  }
+  Canvases canvases = write_arrays(files, noted, threads);
   files.write("result.json", result_json(noted));
   if (const nlohmann::json keys = recorded_keys(result.job); !keys.is_null()) {
     files.write("job.json", keys.dump(2) + '\n');
@@ -131,23 +139,19 @@ MapScores write_result_folder(const fs::path& folder, const Result& result, Arra
 /// An array's file has the same bytes whenever it is written.
 std::optional<std::string> fault_of_arrays(const fs::path& folder, const Result& result,
                                            ArrayFormat format, int threads) {
-  const std::vector<ResultArray> arrays = assembled_arrays(result);
-  const auto file_of = [&](const ResultArray& array) {
-    return file_stem(array) + extension(format);
-  };
-  for (const ResultArray& array : arrays) {
-    if (!fs::exists(folder / file_of(array))) return "lacks " + file_of(array);
+  for (const ResultArray& array : assembled_arrays(result)) {
+    const std::string name = file_stem(array) + extension(format);
+    if (!fs::exists(folder / name)) return "lacks " + name;  // This much needs no download.
   }
-  const Draft afresh(fs::temp_directory_path());
-  Canvases canvases;
-  for (const ResultArray& array : arrays) {
-    const Frame frame = frame_of(result.job.problem, array);
-    add_canvases(array, create_array_file(afresh.path(), array.name, frame, format), canvases);
-  }
-  assemble(result, canvases, threads);
-  for (const ResultArray& array : arrays) {
-    if (!have_same_bytes(folder / file_of(array), afresh.path() / file_of(array)))
-      return "has a damaged or changed " + file_of(array);
+  const Draft scratch(fs::temp_directory_path());
+  const Files afresh(scratch.path(), format);
+  Result noted = result;
+  write_arrays(afresh, noted, threads);
+  for (const fs::path& file : std::set<fs::path>(fs::directory_iterator(afresh.path()), {})) {
+    const std::string name = file.filename();
+    if (!name.ends_with(extension(format))) continue;
+    if (!fs::exists(folder / name)) return "lacks " + name;
+    if (!have_same_bytes(folder / name, file)) return "has a damaged or changed " + name;
   }
   return std::nullopt;
 }

@@ -98,6 +98,16 @@ def test_a_damaged_array_does_not_pass_for_the_result(job, tmp_path, array_forma
     assert f"damaged or changed {file.name}" in said
 
 
+def test_a_predicted_map_is_checked_as_any_other_array(fit, tmp_path):
+    run = ArchivedRun(fit[0], tmp_path)
+    run.finish(nodes=1)
+    assert "has this result already" in run.finish(nodes=1)[1]
+    (run.out / "predicted_0_low.npy").unlink()
+    assert "lacks predicted_0_low.npy" in finish(run.start(nodes=1), 2).stderr
+    (run.out / "predicted_0.npy").write_bytes((run.out / "predicted_0_high.npy").read_bytes())
+    assert "changed predicted_0.npy" in finish(run.start(nodes=1), 2).stderr
+
+
 def test_a_timeline_that_another_run_has_written_is_kept_and_named(fit, tmp_path):
     run = ArchivedRun(fit[0], tmp_path)
     trace = tmp_path / "trace.json"
