@@ -61,6 +61,8 @@ class Cluster:
         if file is None:
             count = 1 if nodes is None else nodes
             self._connection = _core.Connection(_PROGRAM, count, threads or 0, slurm, "")
+            if slurm or archive is not None:
+                _archive.NOTICE.guard(self._connection)
         elif nodes is None and threads is None:
             self._connection = _core.Connection(Path(file))
         else:
@@ -89,6 +91,9 @@ class Cluster:
     def close(self) -> None:
         """Ends a temporary cluster, and all that it holds. A lasting one's jobs go on."""
         try:
+            # A call of run() ends its own job.
+            if _archive.NOTICE.release(self._connection) and self._has_given_ids:
+                _archive.park_jobs([self._connection], SystemExit())
             self._unwanted.remove_all()
         finally:
             self._connection.close()
@@ -165,6 +170,8 @@ class Cluster:
                 return False
             failed.close()
             self._connection = _core.Connection(_PROGRAM, 1, self._threads, True, only)
+            _archive.NOTICE.guard(self._connection)
+            _archive.NOTICE.release(failed)
             self._unwanted = UnwantedJobs(self._connection)
             self._unarchived.clear()
             self._only_machine = only
@@ -175,7 +182,7 @@ class Cluster:
         submission, inputs = prepare(job, self._connection)
         tie = Tie(archive=_core.ArchiveUse(folder, seconds, submission))
         queue = _core.private_queue() if queue is None else queue
-        with _archive.ending_in_good_order():
+        with _archive.NOTICE.unwinding():
             return self._collect([], submission, queue, inputs, keep_result=True, tie=tie)
 
     def _run(

@@ -334,6 +334,7 @@ void bind_connection(py::module_& module) {
       .def("has_arrays_in", has_arrays_in)
       .def("cancel", change<Action::cancel>)
       .def("stop", change<Action::stop>)
+      .def("begin_parking", change<Action::park>)
       .def("remove", change<Action::remove>)
       .def("rerun", rerun)
       .def("end", end);

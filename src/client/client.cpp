@@ -150,6 +150,8 @@ Accepted Client::submit(const Submission& submission, const std::string& queue,
     if (accepted.id == 0) retry.after("the machines that took the job's inputs are silent");
   }
   accepted.uploaded_bytes += submission.sent_early();
+  if (local_ != nullptr && tie.archive && tie.archive->keeps_everything())
+    local_->heed_time_limit();
   const std::scoped_lock lock(mutex_);
   last_inputs_ = std::move(request.job.inputs);
   return accepted;
@@ -310,7 +312,10 @@ bool Client::end(JobRef job, bool lacks) {
   const jobs::Status look{.id = job.id, .seal = job.seal};
   try {
     JobStatus status = link_.call(look);
-    if (!has_ended(status.summary.state)) {
+    // A job that lacks a piece shows as refused, and yet runs again when its holder returns.
+    const bool may_run = !has_ended(status.summary.state) ||
+                         (status.summary.state == JobState::refused && !status.has_outcome);
+    if (may_run) {
       const bool stops = lacks && status.history.size() > 1;
       change(job, stops ? Action::stop : Action::cancel);
       if (stops) return true;

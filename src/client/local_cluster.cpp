@@ -139,6 +139,10 @@ std::vector<NodeName> LocalCluster::ended() {
   return names;
 }
 
+void LocalCluster::heed_time_limit() {
+  if (parts_->step) parts_->step->heed_time_limit();
+}
+
 void LocalCluster::check_alive() {
   const std::shared_future<void> leading = parts_->leading;
   if (leading.wait_for(Duration()) == std::future_status::ready) leading.get();

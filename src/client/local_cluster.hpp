@@ -37,6 +37,8 @@ class LocalCluster {
   std::vector<NodeName> ended();
   /// Throws what has ended the leader, if anything has.
   void check_alive();
+  /// For a job that a notice would save: see slurm::Step::heed_time_limit().
+  void heed_time_limit();
 
  private:
   struct Parts;

@@ -30,7 +30,7 @@ std::string output_of(const std::string& name, const std::vector<std::string>& a
     os::Pipe output;
     os::Process process({.program = *program,
                          .arguments = arguments,
-                         .withheld_prefix = "SQUEUE_",  // A user's filters could hide the job.
+                         .withheld = {"SQUEUE_"},  // A user's filters could hide the job.
                          .output = output.writing.get()});
     output.writing = {};
     std::string text;
@@ -70,6 +70,17 @@ std::optional<JobNow> ask_about_job(const Patience& patience) {
   }
   if (job.machines.empty()) return std::nullopt;
   return job;
+}
+
+std::optional<std::chrono::seconds> ask_about_time_left(const Patience& patience) {
+  const std::string said = output_of(
+      "squeue", {"--noheader", "--jobs=" + own_job(), "--format=adhex-left: %L"}, patience);
+  std::smatch match;
+  if (!std::regex_search(said, match,
+                         std::regex(R"(adhex-left: (?:(\d{1,5})-)?(?:(\d\d?):)?(\d\d?):(\d\d)\s)")))
+    return std::nullopt;
+  const auto number = [&](int part) { return std::stoll("0" + match.str(part)); };
+  return std::chrono::seconds(((number(1) * 24 + number(2)) * 60 + number(3)) * 60 + number(4));
 }
 
 std::optional<std::string> ask_about_memory(const Patience& patience) {

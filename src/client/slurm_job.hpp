@@ -24,6 +24,9 @@ struct JobNow {
 /// Waits while the controller can't be reached. Nothing if squeue is missing, or gives no answer.
 std::optional<JobNow> ask_about_job(const Patience& patience);
 
+/// Until the job's time limit, if it has one. Otherwise as ask_about_job().
+std::optional<std::chrono::seconds> ask_about_time_left(const Patience& patience);
+
 /// The allocation's memory, as "SLURM_MEM_PER_NODE=MiB" or "SLURM_MEM_PER_CPU=MiB"; 0 is all of
 /// each machine. This process's own such variables may be inherited from the job that has submitted
 /// it. Otherwise as ask_about_job().

@@ -19,6 +19,8 @@ constexpr Duration wait_for_clean_up = 20s;
 /// srun waits for a lost machine until Slurm gives that up, which takes minutes.
 constexpr Duration wait_for_srun = 2s;
 constexpr Duration between_questions = 20s;
+/// Less than the manual's script asks of Slurm, whose notice then comes first.
+constexpr Duration own_notice = 60s;
 constexpr std::size_t most_complaints = 10;
 
 os::Command srun_command(const LocalNodes& nodes, std::size_t count,
@@ -36,7 +38,11 @@ os::Command srun_command(const LocalNodes& nodes, std::size_t count,
   if (!machines.empty()) words.push_back(fmt::format("--nodelist={}", fmt::join(machines, ",")));
   words.insert(words.end(),
                {nodes.program, task_command, fmt::format("--threads={}", nodes.threads)});
-  return {.program = *srun, .arguments = std::move(words)};
+  // These defaults contradict the options above, or would take the tasks' reports elsewhere.
+  return {.program = *srun,
+          .arguments = std::move(words),
+          .withheld = {"SLURM_EXACT=", "SLURM_EXCLUSIVE=", "SRUN_CPUS_PER_TASK=",
+                       "SLURM_STDOUTMODE=", "SLURM_STDERRMODE=", "SRUN_OUTPUT=", "SRUN_ERROR="}};
 }
 
 void pass_on(const std::string& line) { std::fputs((line + '\n').c_str(), stderr); }
@@ -96,7 +102,7 @@ Step::Step(const LocalNodes& nodes, const std::vector<NodeName>& machines,
     : count_(machines.empty() ? count_machines() : machines.size()) {
   os::Command command = srun_command(nodes, count_, machines);
   if (memory) {
-    command.withheld_prefix = "SLURM_MEM_PER_";
+    command.withheld.emplace_back("SLURM_MEM_PER_");
     command.environment = {*memory};
   }
   command.input = input_.reading.get();
@@ -130,6 +136,7 @@ std::set<NodeName> Step::unreached() {
 
 /// srun is killed only at the very end, since Slurm then kills the tasks before they can clean up.
 Step::~Step() {
+  timer_.request_stop();
   os::write_to_pipe(input_.writing.get(), {&farewell, 1});
   our_input_.reset();
   input_.writing = {};
@@ -172,6 +179,35 @@ void Step::give_up(const NodeName& node) {
   tasks_.at(node).kind = Report::Kind::ended;
 }
 
+void Step::heed_time_limit() {
+  const std::scoped_lock lock(mutex_);
+  if (!timer_.joinable()) timer_ = std::jthread(std::bind_front(&Step::await_time_limit, this));
+}
+
+/// It asks again before the notice, since an operator may have raised the limit.
+void Step::await_time_limit(const std::stop_token& stop) {
+  const Patience patience{.interrupted = [&] { return stop.stop_requested(); }};
+  try {
+    std::optional<Duration> notice;
+    while (const auto left = ask_about_time_left(patience)) {
+      if (!notice) notice = std::min<Duration>(own_notice, *left / 2);  // A short run gets on too.
+      if (*left <= *notice) {
+        const std::scoped_lock lock(mutex_);
+        if (!has_notice_) pass_on(fmt::format("the allocation ends in {} s", left->count()));
+        return give_notice();
+      }
+      if (os::wait_until(patience.interrupted, *left - *notice)) return;
+    }
+  } catch (const std::exception& trouble) {
+    if (!stop.stop_requested())
+      pass_on(fmt::format("warning: the time limit is not known: {}", trouble.what()));
+  }
+}
+
+void Step::give_notice() {
+  if (!std::exchange(has_notice_, true)) ::kill(::getpid(), SIGTERM);
+}
+
 void Step::read_output(const std::stop_token& stop) {
   std::string text;
   while (!stop.stop_requested() && os::read_from_pipe(output_.reading.get(), text, 100ms)) {
@@ -186,10 +222,7 @@ void Step::read_output(const std::stop_token& stop) {
 void Step::hear(const std::string& line) {
   const std::scoped_lock lock(mutex_);
   const std::optional<Report> report = Report::parse(line);
-  if (report && report->kind == Report::Kind::notice) {
-    if (!std::exchange(has_notice_, true)) ::kill(::getpid(), SIGTERM);
-    return;
-  }
+  if (report && report->kind == Report::Kind::notice) return give_notice();
   if (const auto machine = unreached_in(line)) unreached_.insert(*machine);
   if (report) tasks_[report->machine] = *report;
   if (report ? report->kind != Report::Kind::ended || report->text.empty() : line.empty()) return;

@@ -43,6 +43,9 @@ class Step {
   bool has_ended(const NodeName& node);
   /// The clean-up will not wait for this node.
   void give_up(const NodeName& node);
+  /// From now on this process gets a notice shortly before the time limit, even if Slurm's own came
+  /// while no step was there to take it.
+  void heed_time_limit();
 
  private:
   /// Gives up if `is_outdated` says so while no task has answered.
@@ -50,6 +53,9 @@ class Step {
   /// Takes the tasks that listen as the nodes. Returns srun's words if the try has failed.
   std::optional<std::string> enlist_tasks();
   std::set<NodeName> unreached();
+  void await_time_limit(const std::stop_token& stop);
+  /// The caller holds `mutex_`.
+  void give_notice();
   void read_output(const std::stop_token& stop);
   void hear(const std::string& line);
 
@@ -68,6 +74,7 @@ class Step {
   bool has_notice_ = false;
   bool output_has_closed_ = false;
   std::jthread reader_;
+  std::jthread timer_;
 };
 
 }  // namespace adhex::client::slurm

@@ -55,7 +55,7 @@ std::string printed_version(const fs::path& program) {
   if (!memory) os::fail_with_errno("ask for the version of", program.native());
   const fs::path output = fmt::format("/proc/self/fd/{}", memory.get());
   os::Process process(
-      {.program = program, .arguments = {"--version"}, .withheld_prefix = "ETCD_", .log = output});
+      {.program = program, .arguments = {"--version"}, .withheld = {"ETCD_"}, .log = output});
   os::wait_until([&] { return process.exit_code().has_value(); }, 1min);
   return std::string(os::read_file(output).view());
 }
@@ -100,7 +100,7 @@ os::Command Server::command(const fs::path& data, const Tls& tls) const {
                       .arguments = common_flags,
                       .environment = {"NO_PROXY=*", "GOMAXPROCS=4", "GOGC=25"},
                       // etcd takes any flag from these, even one that moves its log elsewhere.
-                      .withheld_prefix = "ETCD_",
+                      .withheld = {"ETCD_"},
                       .log = folder_.file("etcd.log"),
                       .dies_with_parent = true};
   add_flags(command, flags_for(version_));

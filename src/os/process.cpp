@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <csignal>
@@ -34,7 +35,8 @@ std::vector<std::string> environment_of(const Command& command) {
   std::vector<std::string> all = additions;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view ours = *entry;
-    if (!command.withheld_prefix.empty() && ours.starts_with(command.withheld_prefix)) continue;
+    const auto begins = [&](const std::string& prefix) { return ours.starts_with(prefix); };
+    if (std::ranges::any_of(command.withheld, begins)) continue;
     const std::string_view name = ours.substr(0, ours.find('=') + 1);
     const auto overrides = [&](const std::string& added) { return added.starts_with(name); };
     if (std::none_of(additions.begin(), additions.end(), overrides)) all.emplace_back(ours);

@@ -17,8 +17,8 @@ struct Command {
   std::filesystem::path program;
   std::vector<std::string> arguments;
   std::vector<std::string> environment;  ///< "NAME=value", on top of this process's own.
-  std::string withheld_prefix;  ///< If not empty, it gets no variable of ours whose name starts so.
-  std::filesystem::path log;    ///< Its output is appended here. If empty, it goes to our stderr.
+  std::vector<std::string> withheld;     ///< It gets no "NAME=value" of ours that starts with one.
+  std::filesystem::path log;  ///< Its output is appended here. If empty, it goes to our stderr.
   /// The child has these as descriptors 3, 4, ..., and no other descriptor of ours.
   std::vector<int> descriptors;
   /// The child is killed when the thread that started it ends, however that happens.

@@ -7,12 +7,13 @@ import select
 import signal
 import subprocess
 import sys
+import time
 from itertools import takewhile
 from pathlib import Path
 
 import pytest
 from archives import ArchivedRun
-from harness import PROGRAM, adhex, finish, read_result, wait_until
+from harness import PROGRAM, adhex, finish, read_result, wait_until, write_endless_job
 
 
 def children(pid: int) -> list[int]:
@@ -84,6 +85,25 @@ def test_a_notice_to_the_tasks_archives_the_last_iteration(fit, allocation, tmp_
     assert int(re.search(r"taken from the archive: iteration (\d+)", said)[1]) >= last
     assert result["digest"] == fit[1]["digest"]
     assert not allocation.scratch()
+
+
+def test_a_run_that_slurm_gives_no_notice_takes_one_from_the_limit(allocation, tmp_path):
+    run = ArchivedRun(write_endless_job(tmp_path / "endless"), tmp_path)
+    allocation.resize(1)
+    allocation.show([1])
+    (limit := tmp_path / "limit").write_text(f"{time.time() + 10:.0f}")
+    process = run.start("--slurm", nodes=None)
+    try:
+        wait_until(lambda: process.poll() is not None or time.time() > int(limit.read_text()) + 60)
+    finally:
+        process.kill()
+    assert "the allocation ends in" in finish(process, 143).stderr
+
+
+def test_a_default_of_srun_does_not_contradict_its_options(job, allocation, tmp_path):
+    allocation.resize(1)
+    allocation.set("SLURM_EXACT", "1")
+    adhex("run", job, "--slurm", "--out", tmp_path / "out")
 
 
 @pytest.mark.parametrize("machines", [2, 3])
@@ -183,6 +203,37 @@ def start_python(code: str) -> "subprocess.Popen[str]":
         stderr=subprocess.PIPE,
         text=True,
     )
+
+
+@pytest.mark.parametrize(
+    "waiting",
+    [
+        "cluster.submit(job).result()",
+        "cluster.submit(job); time.sleep(600)",
+        "ThreadPoolExecutor().submit(cluster.run, job, archive_every=600).result()",
+        "signal.signal(15, lambda *_: sys.exit(143)); cluster.submit(job).result()",
+    ],
+)
+def test_a_notice_archives_a_step_whoever_waits(gradient, allocation, waiting):
+    run = ArchivedRun(gradient[0], allocation.folder)
+    allocation.resize(2)
+    process = start_python(f"""import signal, sys, threading, time
+from concurrent.futures import ThreadPoolExecutor
+job, cluster = '{run.job}', adhex.Cluster(slurm=True, archive='{run.archive}')
+def tell_of_a_save():
+    while not any(job["saved_step"] for job in cluster.status()["jobs"]):
+        time.sleep(0.01)
+    print("saved", file=sys.stderr)
+threading.Thread(target=tell_of_a_save, daemon=True).start()
+{waiting}
+""")
+    assert "saved\n" in process.stderr
+    before = max((entry.steps for entry in run.entries()), default=0)
+    os.kill(tasks_of(process)[0], signal.SIGTERM)
+    said = process.communicate(timeout=120)[1]
+    assert process.returncode in {143, -signal.SIGTERM}, said
+    assert run.entries()[-1].steps > before
+    assert run.finish()[0]["digest"] == gradient[1]["digest"]
 
 
 @pytest.mark.parametrize("fits", [True, False])

@@ -14,7 +14,9 @@ from harness import (
     LastingCluster,
     adhex,
     adhex_json,
+    finish,
     lasting_cluster,
+    start,
     wait_until,
     write_endless_job,
     write_job,
@@ -127,3 +129,25 @@ def test_pieces_on_tmpfs_count_as_memory() -> None:
             adhex("cluster", "down", "--dir", folder)
     assert memory / 2 < node["memory"] < memory
     assert node["memory"] + node["free_disk"] <= memory
+
+
+def test_ctrl_c_cancels_a_job_that_waits_for_a_lost_piece(
+    cluster: LastingCluster, tmp_path: Path
+) -> None:
+    def states() -> list[str]:
+        return [job["state"] for job in cluster.json("status")["jobs"]]
+
+    job = write_endless_job(tmp_path / "endless")
+    process = start("run", job, "--cluster", cluster.file, "--out", tmp_path / "out")
+    try:
+        wait_until(lambda: states() == ["running"])
+        cluster.cut_power()
+        for node in cluster.nodes:
+            shutil.rmtree(cluster.data(node) / "pieces-1")
+        adhex("cluster", "up", "--dir", cluster.folder)
+        wait_until(lambda: states() == ["refused"])
+        process.send_signal(signal.SIGINT)
+        finish(process, 1)
+    finally:
+        process.kill()
+    assert states() == []
