@@ -104,3 +104,18 @@ A wall that was 12 mm thicker, a heart 1.45 times as wide, shifted slices with n
 
 A script that writes an array's axes as z, y, x makes a mirror image that is also turned. We first asked about every heart that does not lie as hearts do in RAS or LPS. That refused the public mean ventricles, which lie in their atlas's own frame, so it was not kept.
 The two reversed frames are now among the mirrors that are compared. Any other left-handed frame contradicts its file's format, and nothing in the file shows it, so the manual states that as a limit of the input.
+
+## Real stacks
+The rules above had met only made-up hearts. These are the end-diastolic labels of ACDC (Bernard and others, 2018), from a copy with no geometry. They got pixels of 1.5 mm, slices of 10 mm (5 or 7 in long stacks) and the usual lie. None was held back.
+
+**Holes.** A stack now has each distance within its own slice. Linear interpolation then keeps the difference of the inner and the outer distance, which is the wall's thickness. A bare mask's hollows are what its ring encloses, and the wide bays of its convex hull, since an open ring beside a closed one would otherwise get a lid.
+
+| try, on the first 49 hearts | what was seen |
+|---|---|
+| distances within slices, and a finer spacing wherever the simulated cells leak | no holes, but 12 hearts went to 0.7 or 0.5 mm for walls of one pixel, which is 3 to 8 times the cells |
+| the wall is also made up to three cells or two pixels thick: chosen | no holes, and 1 mm in all 20 that were run again |
+
+**Trabeculae.** These labels count them as blood, so all that are found are false. With a least height of 1.2 slices, nine hearts in ten have at most 0.2% of their cells taken, against 8.4% in the median before. So a papillary muscle that is labelled as wall in a thick stack now bends the fibres.
+
+**The base.** Patient 47's two openings cancel. Our first guess was that the lining of a tube faces least along it. That was 17 degrees off, and the ends were then not found, so rays find the openings.
+The rings' centres drew patient 38's axis 95 degrees aside, since its cavity is wider than long. An axis over 53 degrees from the opening's is now dropped.

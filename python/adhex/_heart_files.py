@@ -11,10 +11,12 @@ from numpy.typing import NDArray
 from scipy import ndimage
 
 from ._errors import BadInputError
+from ._heart_levels import LEAST_COVER, LV, RV, WALL, Levels, levels_of
 from ._heart_shape import (
     Side,
     Surface,
     Ventricles,
+    base_of,
     between_pools,
     cavities_of,
     cut_of,
@@ -23,7 +25,7 @@ from ._heart_shape import (
     with_rv_wall,
 )
 from ._mesh_files import MM_PER_UNIT, SURFACE, Mesh, read_mesh
-from ._mesh_grid import Grid, Mask, tissue_of, triangles_of
+from ._mesh_grid import Grid, Mask, corners_of, tissue_of, triangles_of
 from ._mesh_vtk import READERS
 from ._result import Array
 from ._tool import decoding
@@ -34,8 +36,9 @@ _LEAST_NOTED = 0.001
 _LARGEST_SPECK = 0.005  # Of a pool.
 _LEAST_SURELY_MM = 20
 _MOST_SIZE_MISFIT = 0.02
+_CELLS_OF_A_WALL = 3  # That lies askew.
+_MOST_MISLAID = 0.03  # Of a lining, which is told roughly where a ring ends.
 _WIDEST_GAP_VOXELS = 2
-_LEAST_COVER = 0.6  # A septum alone covers about a third of the right ventricle's blood.
 _UNITS_OF_NIFTI = {"meter": "m", "micron": "um"}
 
 
@@ -81,20 +84,20 @@ def _in_one_piece(wall: Mask, notes: list[str]) -> Mask:
 
 @dataclass(frozen=True)
 class LabelImage:
-    """Cut to the heart. Each class is a distance that is negative inside, since that keeps a thin
-    wall whole between two thick slices."""
+    """Cut to the heart."""
 
     affine: Array
     outline: Array
     """The corners of a box round the heart."""
-    levels: list[Array]
-    """Of the wall with its blood, and of the two pools if they have labels."""
-    rv_wall: float
+    levels: Levels
+    resolution: float
+    """The voxels' longest side, in mm."""
+    options: Namespace
 
     @classmethod
     def read(cls, options: Namespace) -> "LabelImage":
-        labels, affine = _read_nifti(options.segmentation, options.unit)
-        classes = _classes_of(labels, options)
+        labels, step, affine = _read_nifti(options.segmentation, options.unit)
+        classes = _classes_of(labels, step, options)
         classes[~_joined_part(classes > 0)] = 0
         box = ndimage.find_objects(np.minimum(classes, 1))[0]
         sizes = np.linalg.norm(affine[:3, :3], axis=0)
@@ -107,41 +110,58 @@ class LabelImage:
         cut = np.diag([*strides, 1])
         cut[:3, 3] = np.array([one.start for one in box]) - strides
         affine, sizes = affine @ cut, sizes * strides
-        inside = [classes > 0]
-        if options.lv:
-            # A pool that goes on beyond the heart leaves no lip of wall at the base.
-            nearest = ndimage.distance_transform_edt(classes == 0, sizes, False, True)
-            inside += [classes[tuple(nearest)] == number for number in (2, 3)]
         outer = classes > 0
         voxels = np.argwhere(outer & ~ndimage.binary_erosion(outer))
         places = voxels @ affine[:3, :3].T + affine[:3, 3]
         half = abs(affine[:3, :3]).sum(axis=1) / 2
         outline = np.array([places.min(axis=0) - half, places.max(axis=0) + half])
-        return cls(affine, outline, [_level_of(one, sizes) for one in inside], options.rv_wall)
+        return cls(affine, outline, levels_of(classes, sizes), sizes.max(), options)
 
-    def on_grid(self, spacing: float, notes: list[str]) -> Ventricles:
-        grid = Grid.around(self.outline, spacing, _MARGIN_CELLS * spacing + self.rv_wall)
+    def _inside(self, level: Array, grid: Grid) -> Mask:
         to_voxels = np.linalg.solve(self.affine, grid.affine())
         to_voxels[:3, 3] += 1e-3  # Cells on the voxels' faces would all fall outside.
-        heart, *pools = (
-            ndimage.affine_transform(level, to_voxels, 0, grid.shape, order=1, cval=1) < 0
-            for level in self.levels
-        )
-        if not pools:
-            wall = _in_one_piece(heart, notes)
-            return between_pools(grid, wall, *cavities_of(wall))
-        lv, rv = (_without_specks(pool & heart) for pool in pools)
-        found = between_pools(grid, _in_one_piece(heart & ~lv & ~rv, notes), lv, rv)
-        if rv.any() and found.wall[Surface.of(rv, grid).outside].mean() < _LEAST_COVER:
-            notes.append(
-                f"the right ventricle had no free wall, and got one of {self.rv_wall:g} mm"
-            )
-            return with_rv_wall(found, lv, rv, self.rv_wall)
+        at_cells = ndimage.affine_transform(level, to_voxels, 0, grid.shape, order=1, cval=1)
+        return np.asarray(at_cells < 0)
+
+    def on_grid(self, spacing: float, notes: list[str]) -> Ventricles:
+        rv_wall, apex = self.options.rv_wall, self.options.apex
+        grid = Grid.around(self.outline, spacing, _MARGIN_CELLS * spacing + rv_wall)
+        solid, *pools = (self._inside(one, grid) for one in (self.levels.solid, *self.levels.pools))
+        if not self.options.lv:
+            wall = solid & ~pools[0] | self._rings(pools[0] & solid, grid) if pools else solid
+            wall = _in_one_piece(wall, notes)
+            return between_pools(grid, wall, *cavities_of(wall), apex)
+        lv = _without_specks(pools[0] & solid)
+        rv = _without_specks(pools[1] & (solid if self.levels.holds_rv else ~solid))
+        wall = _in_one_piece(solid & ~lv & ~rv | self._rings(lv, grid), notes)
+        found = between_pools(grid, wall, lv, rv := rv & ~wall, apex)
+        if rv.any() and found.wall[Surface.of(rv, grid).outside].mean() < LEAST_COVER:
+            notes.append(f"the right ventricle had no free wall, and got one of {rv_wall:g} mm")
+            return with_rv_wall(found, lv, rv, rv_wall, apex)
         return found
 
+    def _rings(self, blood: Mask, grid: Grid) -> Mask:
+        """The least wall that conducts, wherever a stack's wall closes round that blood. A contour
+        is about a pixel off, so this takes no more than two."""
+        if self.levels.rings is None:
+            return np.zeros_like(blood)
+        pixel = np.linalg.norm(self.affine[:3, :3], axis=0).min()
+        reach = min(_CELLS_OF_A_WALL * grid.spacing, 2 * pixel)
+        is_near = ndimage.distance_transform_edt(~blood, grid.spacing) < reach
+        return np.asarray(is_near & ~blood & self._inside(self.levels.rings, grid))
 
-def _read_nifti(file: Path, unit: str | None) -> tuple[NDArray[Any], Array]:
-    """Its voxels, and their affine in mm."""
+    def has_holes(self, heart: Ventricles, cells: Mask) -> bool:
+        """Whether the left cavity gets out between the cells, where the labels close round it."""
+        if self.levels.rings is None:
+            return False
+        parts = ndimage.label(self._inside(self.levels.rings, heart.grid) & ~cells)[0]
+        beyond = parts[~self._inside(self.levels.solid, heart.grid) & ~heart.wall]
+        lined = parts[heart.surface.outside][heart.sides == Side.LV]
+        return bool(np.isin(lined[lined > 0], beyond).sum() > len(lined) * _MOST_MISLAID)
+
+
+def _read_nifti(file: Path, unit: str | None) -> tuple[NDArray[Any], float, Array]:
+    """Its voxels, the step between their stored values if they are scaled, and its affine in mm."""
     with decoding(file, "NIfTI"):
         image: Any = nibabel.load(file)
         if len(image.shape) < 3 or min(image.shape[:3]) < 2 or max(image.shape[3:], default=1) > 1:
@@ -157,7 +177,8 @@ def _read_nifti(file: Path, unit: str | None) -> tuple[NDArray[Any], Array]:
     if not np.isfinite(affine).all() or np.linalg.matrix_rank(affine) < 4:
         raise BadInputError(f"{file} has an affine that places no volume")
     _require_one_geometry(file, image)
-    return labels, affine
+    slope, is_whole = abs(image.dataobj.slope), image.get_data_dtype().kind in "iu"
+    return labels, slope if is_whole and slope < 1 else 0, affine
 
 
 def _require_one_geometry(file: Path, image: Any) -> None:
@@ -177,16 +198,17 @@ def _require_one_geometry(file: Path, image: Any) -> None:
         )
 
 
-def _classes_of(labels: NDArray[Any], options: Namespace) -> NDArray[np.uint8]:
-    """1 in the wall, and 2 and 3 in the left and the right ventricle's blood."""
+def _classes_of(labels: NDArray[Any], step: float, options: Namespace) -> NDArray[np.uint8]:
+    """WALL, LV or RV in each voxel, or 0."""
     file = options.segmentation
     if options.base or options.array:
         raise BadInputError("--base and --array are for a mesh, and this is an image")
     labels = np.nan_to_num(labels) if labels.dtype.kind == "f" else labels
+    labels = np.where(abs(labels) <= step / 2, 0, labels) if step else labels
     values = labels[labels != 0]
     whole = np.rint(values.astype(np.float32))
     present = np.unique(whole)
-    if not 0 < len(present) <= _MOST_LABELS or abs(values - whole).max() > 0.01:
+    if not 0 < len(present) <= _MOST_LABELS or abs(values - whole).max() > 0.01 + step / 2:
         raise BadInputError(f"{file} holds no labels, which are a few whole numbers beside 0")
     if not options.wall and (len(present) > 1 or options.lv):
         raise BadInputError(
@@ -198,7 +220,8 @@ def _classes_of(labels: NDArray[Any], options: Namespace) -> NDArray[np.uint8]:
     if len(unused := np.setdiff1d(present, given)):
         print(f"labels not used, and so outside the heart: {_listed(unused)}")
     classes = np.zeros(labels.shape, np.uint8)
-    classes[labels != 0] = sum(n * np.isin(whole, group) for n, group in enumerate(groups, 1))
+    numbered = zip((WALL, LV, RV), groups, strict=True)
+    classes[labels != 0] = sum(number * np.isin(whole, group) for number, group in numbered)
     return classes
 
 
@@ -213,19 +236,14 @@ def _joined_part(labelled: Mask) -> Mask:
     return joined
 
 
-def _level_of(inside: Mask, sizes: Array) -> Array:
-    if not inside.any():
-        return np.ones(inside.shape)
-    distance = ndimage.distance_transform_edt
-    return np.asarray(distance(~inside, sizes) - distance(inside, sizes))
-
-
 @dataclass(frozen=True)
 class LabelledMesh:
     mesh: Mesh
     places: Array
     """Of the labelled nodes or faces. There are none if the cavities are to be found."""
     sides: NDArray[Any]
+    apex: list[float] | None
+    resolution: float = 0
 
     @property
     def outline(self) -> Array:
@@ -249,24 +267,42 @@ class LabelledMesh:
         if not options.lv:
             if options.base or options.array:
                 raise BadInputError("--base and --array need --lv")
-            return cls(mesh, np.empty((0, 3)), np.empty(0))
+            return cls(mesh, np.empty((0, 3)), np.empty(0), options.apex)
         surface = Mesh(triangles_of(mesh), mesh.mm_per_unit)
-        names = [options.array] if options.array else surface.array_names()
+        names = [options.array] if options.array else whole.array_names()
         if len(names) != 1:
             raise BadInputError(f"{file} has the arrays {names}; give its labels' as --array")
         labels, of_faces = surface.array(names[0], 1)
+        if of_faces and (faces := whole.faces()):
+            # Listed faces have labels of their own, and may cover only part of the surface.
+            labels = _with_labels_of(faces, surface, names[0])
         _require_labels(file, [*options.lv, *options.rv, *options.base], np.unique(labels))
         groups = {Side.LV: options.lv, Side.RV: options.rv, Side.BASE: options.base}
         sides = sum(side * np.isin(labels, group) for side, group in groups.items())
-        return cls(mesh, surface.centres if of_faces else surface.nodes, np.asarray(sides))
+        places = surface.centres if of_faces else surface.nodes
+        return cls(mesh, places, np.asarray(sides), options.apex)
 
     def on_grid(self, spacing: float, notes: list[str]) -> Ventricles:
         grid = Grid.around(self.outline, spacing, _MARGIN_CELLS * spacing)
         wall = _in_one_piece(tissue_of(self.mesh, grid, None), notes)
         if not len(self.places):
-            return between_pools(grid, wall, *cavities_of(wall))
+            return between_pools(grid, wall, *cavities_of(wall), self.apex)
         surface = Surface.of(wall, grid)
         sides = self.sides[nearest_of(self.places, surface.points)[1]]
+        to_base = base_of(surface, sides == Side.LV, surface.points[sides == Side.RV], self.apex)
         if Side.BASE not in self.sides:
-            sides[cut_of(surface, sides, spacing) & (sides == Side.EPICARDIUM)] = Side.BASE
-        return Ventricles(grid, wall, surface, sides)
+            sides[cut_of(surface, sides, to_base, spacing) & (sides == Side.EPICARDIUM)] = Side.BASE
+        return Ventricles(grid, wall, surface, sides, to_base)
+
+    def has_holes(self, heart: Ventricles, cells: Mask) -> bool:
+        """No wall of a mesh is interpolated."""
+        return False
+
+
+def _with_labels_of(faces: Mesh, surface: Mesh, name: str) -> NDArray[Any]:
+    """The labels of the surface's triangles, where those that lie in a listed face take its own."""
+    listed = Mesh(triangles_of(faces), faces.mm_per_unit)
+    distances, nearest = nearest_of(listed.centres, surface.centres)
+    corner = surface.nodes[corners_of(surface.data)[:, 0]]
+    is_listed = distances < 0.75 * np.linalg.norm(corner - surface.centres, axis=1)
+    return np.where(is_listed, listed.array(name, 1)[0][nearest], surface.array(name, 1)[0])

@@ -16,7 +16,7 @@ from scipy import ndimage, spatial
 from scipy.spatial.transform import Rotation
 
 from ._errors import BadInputError
-from ._heart_shape import Side, Ventricles, long_axis, nearest_of, unit
+from ._heart_shape import FROM_LPS, TO_BASE, Side, Ventricles, nearest_of, unit
 from ._heart_trabeculae import compact_wall
 from ._mesh_grid import Mask
 from ._result import Array
@@ -32,8 +32,8 @@ _SWAPPED_ROUNDNESS = 0.1  # The left cavity is usually the rounder by 0.13 to 0.
 _MOST_TURN_DEGREES = 50
 _MOST_TILT_DEGREES = 30  # Of the long axis alone.
 
-# A typical adult's, in LPS: towards the left, the back and the head.
-_TO_BASE, _TO_RV = unit(np.array([[-0.61, 0.63, 0.48], [-0.72, -0.69, 0.0]]))
+# A typical adult's, in LPS.
+_TO_RV = unit(np.array([-0.72, -0.69, 0.0]))
 _USUAL_RADIUS_MM = 43.0  # The wall's root mean square distance from its centre.
 _ELECTRODES_MM = {  # From that centre.
     # A body's surface raises the potentials of the limbs more than those of the chest. A job's bath
@@ -48,7 +48,6 @@ _ELECTRODES_MM = {  # From that centre.
     "V5": (105, -28, -20),
     "V6": (125, 30, -20),
 }
-_FROM_LPS = {"RAS": np.diag([-1.0, -1, 1]), "LPS": np.eye(3)}
 _MIRRORED_FROM_LPS = {
     name: np.diag([1.0 if letter in "LPS" else -1 for letter in name])
     for name in ("LAS", "RPS", "RAI", "LPI")
@@ -106,18 +105,25 @@ def _without_ripples(points: Array, normals: Array, patches: NDArray[np.intp]) -
 class Anatomy:
     """Each array has a value for each of `cells`."""
 
-    def __init__(self, whole: Ventricles, cells: Mask, options: Namespace) -> None:
+    def __init__(
+        self, whole: Ventricles, cells: Mask, resolution: float, options: Namespace
+    ) -> None:
         self._cells, self._spacing = cells, whole.grid.spacing
         self.places = whole.grid.positions(cells)
         whole.require_cavities()
-        heart = whole if options.compact else compact_wall(whole)
+        heart = whole if options.compact else compact_wall(whole, resolution)
         self.is_trabecular = ~heart.wall[cells]
         lv, rv = heart.points(Side.LV), heart.points(Side.RV)
-        axis = long_axis(heart.surface, heart.sides == Side.LV)
+        axis = heart.axis()
         self.has_rv = len(rv) > 0
-        to_rv = rv.mean(axis=0) - lv.mean(axis=0) if self.has_rv else _FROM_LPS["RAS"] @ _TO_RV
-        self.frame = _frame(axis, to_rv)
         self.is_mirrored = options.mirrored == "yes"
+        self._scanners = _MIRRORED_FROM_LPS if self.is_mirrored else FROM_LPS
+        # Only its lie in the scanner tells on which side a lone ventricle has its septum.
+        likeliest = max(self._scanners.values(), key=lambda axes: axis @ axes @ TO_BASE)
+        tilt = math.degrees(math.acos(min(axis @ likeliest @ TO_BASE, 1)))
+        self.knows_septum = self.has_rv or tilt < _MOST_TURN_DEGREES
+        to_rv = rv.mean(axis=0) - lv.mean(axis=0) if self.has_rv else likeliest @ _TO_RV
+        self.frame = _frame(axis, to_rv)
         self.frame[1] *= -1 if self.is_mirrored else 1
         own = (self.places - lv.mean(axis=0)) @ self.frame.T
         top = np.quantile((lv - lv.mean(axis=0)) @ axis, 0.99)
@@ -169,14 +175,14 @@ class Anatomy:
         """The ventricles are almost their own mirror image, but their place in a chest is not."""
 
         def misfit(axes: Array) -> float:
-            usual = _frame(axes @ _TO_BASE, axes @ _TO_RV)
+            usual = _frame(axes @ TO_BASE, axes @ _TO_RV)
             if self.has_rv:
                 return _degrees_of(self.frame.T @ usual) / _MOST_TURN_DEGREES
             return math.degrees(math.acos(min(self.frame[2] @ usual[2], 1))) / _MOST_TILT_DEGREES
 
         flips = [np.diag(signs) for signs in product((1.0, -1.0), repeat=3)]
         # A script may have written an array's axes as z, y, x. That hardly moves the long axis.
-        reversals = [axes[::-1] for axes in _FROM_LPS.values()] if self.has_rv else []
+        reversals = [axes[::-1] for axes in FROM_LPS.values()] if self.has_rv else []
         axes = min(flips + reversals, key=misfit)
         return bool(np.linalg.det(axes) < 0 and misfit(axes) < 1)
 
@@ -244,8 +250,8 @@ class Anatomy:
     def electrodes(self) -> tuple[dict[str, Array], str | None]:
         """On a typical chest of the heart's size. Also returns the scanner's frame, if the heart
         lies in one as hearts do. Otherwise the chest is turned to suit the heart."""
-        turn, scanner = self.frame.T @ _frame(_TO_BASE, _TO_RV), None
-        for name, from_lps in (_MIRRORED_FROM_LPS if self.is_mirrored else _FROM_LPS).items():
+        turn, scanner = self.frame.T @ _frame(TO_BASE, _TO_RV), None
+        for name, from_lps in self._scanners.items():
             if _degrees_of(from_lps @ turn) < _MOST_TURN_DEGREES:
                 turn, scanner = from_lps, name
                 break

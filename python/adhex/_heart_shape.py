@@ -4,6 +4,7 @@ All positions are in mm in the file's world, which is right-handed. So the order
 image's voxels never reach the fibres.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from itertools import product
@@ -19,6 +20,13 @@ from ._result import Array
 
 _SMOOTHING_CELLS = 1.0
 _LEAST_OPENING, _MOST_OPENING = 0.01, 0.33  # Of the endocardium's area.
+_END = 0.93  # The quantile of a cavity's lining beyond which its end lies.
+_RAYS, _LEAST_HOLE = 2000, 0.15  # Its radius in radians, from the cavity's centre.
+_OPPOSITE_COSINE = -0.9
+_CLEARLY_WIDER = 1.3
+_RV_HIGHER = 0.04  # Of the left cavity's length. The right ventricle tapers sooner.
+_USUAL_COSINE = 0.87
+_MOST_ASKEW_COSINE = 0.6
 _BASAL_HEIGHT = 0.6
 _APICAL_CELLS = 1.5
 _BASAL_COSINE = 0.8
@@ -28,6 +36,11 @@ _LEAST_CAVITY = 0.03  # Of the wall's volume.
 _LEAST_IN_ONE_PIECE = 0.7
 _LEAST_ROUNDNESS = 0.2
 _LEAST_THICKNESS_RATIO = 1.2
+
+# A typical adult's, in LPS: towards the left, the back and the head.
+TO_BASE = np.array([-0.61, 0.63, 0.48]) / np.linalg.norm([-0.61, 0.63, 0.48])
+FROM_LPS = {"RAS": np.diag([-1.0, -1, 1]), "LPS": np.eye(3)}
+_USUAL_BASES = np.array([axes @ TO_BASE for axes in FROM_LPS.values()])
 
 
 class Side(IntEnum):
@@ -72,9 +85,14 @@ class Ventricles:
     surface: Surface
     sides: NDArray[Any]
     """A Side for each point of the surface."""
+    to_base: Array
+    """Across the left ventricle's opening at the base."""
 
     def points(self, side: Side) -> Array:
         return np.asarray(self.surface.points[self.sides == side])
+
+    def axis(self) -> Array:
+        return long_axis(self.surface, self.sides == Side.LV, self.to_base)
 
     def main_part(self, side: Side) -> Mask:
         """Which of the surface's points are that side's, without those round stray labels."""
@@ -109,33 +127,82 @@ def largest_part(cells: Mask) -> Mask:
     return np.asarray(cells & (parts == np.bincount(parts[cells], minlength=1).argmax()))
 
 
-def long_axis(surface: Surface, of_lv: Mask) -> Array:
-    """From the apex to the base. The cavity's opening tells which end is which, but may be cut
-    askew, so the axis is then laid through the centres of two of the cavity's rings."""
-    opening, points = surface.steps[of_lv].sum(axis=0), surface.points[of_lv]
-    if not len(points) or ((points.mean(axis=0) - points) * surface.steps[of_lv]).sum() <= 0:
+def base_of(surface: Surface, of_lv: Mask, rv: Array, apex: Sequence[float] | None) -> Array:
+    """The direction across the left cavity's opening at the base. `rv` has places in the right
+    ventricle, if there is one, and `apex` is the user's."""
+    steps, points = surface.steps[of_lv], surface.points[of_lv]
+    if not len(points) or ((points.mean(axis=0) - points) * steps).sum() <= 0:
         raise BadInputError("the wall does not surround the left ventricle; check the labels")
-    if not np.linalg.norm(opening) > _LEAST_OPENING * len(points):
-        raise BadInputError(
-            "the left ventricle's cavity has no opening, so its base can't be told from its apex; "
-            "leave the valves out of the wall, or cut the heart at its base"
-        )
+    opening, centre = steps.sum(axis=0), points.mean(axis=0)
     if np.linalg.norm(opening) > _MOST_OPENING * len(points):
         raise BadInputError(
             "the left ventricle's cavity is flatter than half a ball; check the labels, and the "
             "slices' distance in the file"
         )
+    # That sum is the difference of two openings, if there are two.
+    through = _way_through(unit(points - centre))
+    cancels = np.linalg.norm(opening) <= _LEAST_OPENING * len(points)
+    way = through if cancels else unit(opening)
+    if way is None:
+        raise BadInputError(
+            "the left ventricle's cavity has no opening, so its base can't be told from its apex; "
+            "leave the valves out of the wall, or cut the heart at its base"
+        )
+    if apex is not None:
+        return way if (centre - apex) @ way > 0 else -way
+    if through is None:
+        return way
+    # A stack that ends before the apex leaves two openings, and the base's need not be the wider.
+    heights = (points - centre) @ way
+    ends = [points[sign * heights > np.quantile(sign * heights, _END)] for sign in (1, -1)]
+    widths = [np.linalg.norm(end - end.mean(axis=0), axis=1) for end in ends]
+    signs = [
+        _sign_beyond(np.log(widths[0].mean() / widths[1].mean()), np.log(_CLEARLY_WIDER)),
+        _sign_beyond((rv - centre).mean(0) @ way / np.ptp(heights), _RV_HIGHER) if len(rv) else 0,
+        _sign_beyond(max(_USUAL_BASES @ way, key=abs), _USUAL_COSINE),
+    ]
+    if sum(signs) == 0:
+        first, second = (" ".join(f"{mm:.0f}" for mm in end.mean(axis=0)) for end in ends)
+        raise BadInputError(
+            "the left ventricle is open at both ends, and its shape and lie don't tell which is "
+            f"the apex; give --apex {first} or --apex {second}, which are those ends in mm"
+        )
+    return way if sum(signs) > 0 else -way
+
+
+def _way_through(lining: Array) -> Array | None:
+    """The direction between two opposite openings, from those in which a cavity's centre has its
+    lining."""
+    ways = unit(np.random.default_rng(0).normal(size=(_RAYS, 3)))
+    ways = ways[np.isinf(nearest_of(lining, ways, _LEAST_HOLE)[0])]
+    if not len(ways) or (cosines := ways @ ways.T).min() > _OPPOSITE_COSINE:
+        return None
+    is_first = cosines[cosines.min(axis=1).argmin()] > 0
+    return unit(ways[is_first].mean(axis=0) - ways[~is_first].mean(axis=0))
+
+
+def _sign_beyond(value: float, least: float) -> int:
+    return int(np.sign(value)) if abs(value) > least else 0
+
+
+def long_axis(surface: Surface, of_lv: Mask, to_base: Array) -> Array:
+    """From the apex to the base. The base may be cut askew, so the axis is laid through the centres
+    of two of the cavity's rings."""
+    points = surface.points[of_lv]
     # The points lie more densely where the surface is askew to the grid.
-    axis, areas = unit(opening), abs((surface.normals * surface.steps)[of_lv].sum(axis=1)) + 1e-9
+    axis, areas = to_base, abs((surface.normals * surface.steps)[of_lv].sum(axis=1)) + 1e-9
     for _ in range(12):
         ranks = (points @ axis).argsort().argsort() / len(points)
         rings = abs(ranks - 0.6) < 0.15, ranks < 0.3
         upper, lower = (np.average(points[ring], 0, areas[ring]) for ring in rings)
         axis = unit(upper - lower)
-    return axis
+    # A cavity that is wider than long draws the rings to its widest direction.
+    return axis if axis @ to_base > _MOST_ASKEW_COSINE else to_base
 
 
-def between_pools(grid: Grid, wall: Mask, lv: Mask, rv: Mask) -> Ventricles:
+def between_pools(
+    grid: Grid, wall: Mask, lv: Mask, rv: Mask, apex: Sequence[float] | None
+) -> Ventricles:
     """The wall faces a pool that it touches, and else the base or the outside."""
     surface, around = Surface.of(wall, grid), np.ones((3, 3, 3))
     sides = np.full(len(surface.points), Side.EPICARDIUM)
@@ -145,17 +212,17 @@ def between_pools(grid: Grid, wall: Mask, lv: Mask, rv: Mask) -> Ventricles:
     for pools in [ndimage.binary_dilation(pool, around) for pool in (lv, rv)], (lv, rv):
         for side, pool in zip((Side.LV, Side.RV), pools, strict=True):
             sides[pool[surface.outside]] = side
-    sides[cut_of(surface, sides, grid.spacing) & ~(lv | rv)[surface.outside]] = Side.BASE
-    return Ventricles(grid, wall, surface, sides)
+    to_base = base_of(surface, sides == Side.LV, grid.positions(rv), apex)
+    sides[cut_of(surface, sides, to_base, grid.spacing) & ~(lv | rv)[surface.outside]] = Side.BASE
+    return Ventricles(grid, wall, surface, sides, to_base)
 
 
-def cut_of(surface: Surface, sides: NDArray[Any], spacing: float) -> Mask:
+def cut_of(surface: Surface, sides: NDArray[Any], to_base: Array, spacing: float) -> Mask:
     """The points at which the heart was cut off, where no label says so."""
-    axis = long_axis(surface, sides == Side.LV)
+    axis = long_axis(surface, sides == Side.LV, to_base)
     heights = surface.points @ axis
     is_basal = heights > heights.min() + _BASAL_HEIGHT * np.ptp(heights[sides == Side.LV])
-    opening = unit(surface.steps[sides == Side.LV].sum(axis=0))
-    upward = np.maximum(surface.normals @ axis, surface.normals @ opening)
+    upward = np.maximum(surface.normals @ axis, surface.normals @ to_base)
     # The epicardium faces away from the blood. A cut faces up, beside it.
     lining = surface.points[np.isin(sides, [Side.LV, Side.RV])]
     distances, nearest = nearest_of(lining, surface.points)
@@ -170,16 +237,20 @@ def cut_of(surface: Surface, sides: NDArray[Any], spacing: float) -> Mask:
     return np.asarray(at_base | (at_apex & is_open))
 
 
-def with_rv_wall(heart: Ventricles, lv: Mask, rv: Mask, thickness: float) -> Ventricles:
+def with_rv_wall(
+    heart: Ventricles, lv: Mask, rv: Mask, thickness: float, apex: Sequence[float] | None
+) -> Ventricles:
     """With a wall round the right ventricle's blood, which stays open at the base."""
-    grid, axis = heart.grid, long_axis(heart.surface, heart.sides == Side.LV)
+    grid, axis = heart.grid, heart.axis()
     distances = ndimage.distance_transform_edt(~rv, grid.spacing)
     grown = (distances <= thickness + grid.spacing / 4) & ~(lv | rv | heart.wall)
     slopes = np.gradient(ndimage.gaussian_filter(rv.astype(np.float32), thickness / grid.spacing))
     away = -unit(np.transpose([slope[grown] for slope in slopes]))
     heights, of_blood = grid.positions(grown) @ axis, grid.positions(rv) @ axis
     grown[grown] = (away @ axis < _BASAL_COSINE) | (heights < np.quantile(of_blood, _BASAL_HEIGHT))
-    return between_pools(grid, largest_part(heart.wall | simulated(heart.wall | grown)), lv, rv)
+    return between_pools(
+        grid, largest_part(heart.wall | simulated(heart.wall | grown)), lv, rv, apex
+    )
 
 
 def cavities_of(wall: Mask) -> tuple[Mask, Mask]:

@@ -24,20 +24,22 @@ _RIM_CELLS = 3  # Beside a cut, the sides are not told apart well.
 _MOST_POINTS = 6000
 
 
-def compact_wall(heart: Ventricles) -> Ventricles:
-    """The heart as if all that juts into a cavity were blood."""
+def compact_wall(heart: Ventricles, resolution: float) -> Ventricles:
+    """The heart as if all that juts into a cavity were blood. An image shows no bump that is lower
+    than its `resolution`, since its contours are about that far off."""
+    least = _LEAST_CELLS * max(heart.grid.spacing, resolution)
     radius = _WIDEST * np.sqrt(heart.points(Side.LV).var(axis=0).sum())
     for side, other in (Side.LV, Side.RV), (Side.RV, Side.LV):
-        if side in heart.sides and (bumps := _bumps(heart, side, other, radius)).any():
+        if side in heart.sides and (bumps := _bumps(heart, side, other, radius, least)).any():
             wall = largest_part(heart.wall & ~bumps)
             surface = Surface.of(wall, heart.grid)
             sides = heart.sides[nearest_of(heart.surface.points, surface.points)[1]]
             sides[bumps[surface.outside]] = side
-            heart = Ventricles(heart.grid, wall, surface, sides)
+            heart = Ventricles(heart.grid, wall, surface, sides, heart.to_base)
     return heart
 
 
-def _bumps(heart: Ventricles, side: Side, other: Side, radius: float) -> Mask:
+def _bumps(heart: Ventricles, side: Side, other: Side, radius: float, least: float) -> Mask:
     spacing, cut, is_lining = heart.grid.spacing, heart.points(Side.BASE), heart.main_part(side)
     lining, normals = heart.surface.points[is_lining], heart.surface.normals[is_lining]
     places, rim = heart.grid.positions(heart.wall), _RIM_CELLS * spacing
@@ -56,7 +58,7 @@ def _bumps(heart: Ventricles, side: Side, other: Side, radius: float) -> Mask:
             distances, nearest = nearest_of(far_side, places)
             heights = np.minimum(heights, distances - usual[nearest])
     # A wall is also thick where it meets another, but it does not jut out there.
-    is_top = np.isfinite(heights) & (heights > _LEAST_CELLS * spacing)
+    is_top = np.isfinite(heights) & (heights > least)
     is_top &= (to_lining < spacing) & (nearest_of(cut, places, rim)[0] > rim)
     is_top[is_top] = _curvatures(lining, normals, at_lining[is_top]) * radius > _LEAST_CURVATURE
     near, tops, feet = (np.zeros_like(heart.wall) for _ in range(3))

@@ -85,9 +85,7 @@ class Mesh:
         bath to be closed, so it keeps that unless `dry`. Points and lines are taken whole."""
         if self.dimension < SURFACE:
             return self, np.ones(self.data.GetNumberOfPoints(), bool)
-        highest = [kind for kind, own in self._dimensions().items() if own == self.dimension]
-        kinds = map(self.data.GetCellType, range(self.data.GetNumberOfCells()))
-        kept = np.isin(np.fromiter(kinds, int), highest)
+        kept = self._has_dimension(self.dimension)
         if dry or self.dimension == VOLUME:
             kept &= ~self.bath(fibres)
         sides = self.data.GetCellData().GetArray("BoundaryLabels")
@@ -101,12 +99,25 @@ class Mesh:
         used[nodes[kept[elements]]] = True
         if kept.all() and used.all():
             return self, used
+        return self._part(kept), used
+
+    def faces(self) -> "Mesh | None":
+        """The faces that a volume's file lists beside its elements."""
+        listed = self._has_dimension(SURFACE)
+        return self._part(listed) if self.dimension == VOLUME and listed.any() else None
+
+    def _has_dimension(self, wanted: int) -> NDArray[np.bool_]:
+        kinds = map(self.data.GetCellType, range(self.data.GetNumberOfCells()))
+        own = [kind for kind, dimension in self._dimensions().items() if dimension == wanted]
+        return np.isin(np.fromiter(kinds, int), own)
+
+    def _part(self, kept: NDArray[np.bool_]) -> "Mesh":
         numbers, extractor = vtkIdList(), vtkExtractCells()
         for number in np.flatnonzero(kept).tolist():
             numbers.InsertNextId(number)
         extractor.SetCellList(numbers)
         part = output_of(extractor, self.data)
-        return replace(self, data=output_of(vtkRemoveUnusedPoints(), part)), used
+        return replace(self, data=output_of(vtkRemoveUnusedPoints(), part))
 
     def array_names(self) -> list[str]:
         both = self.data.GetCellData(), self.data.GetPointData()

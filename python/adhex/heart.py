@@ -16,13 +16,13 @@ import numpy as np
 from scipy import ndimage
 
 from ._errors import BadInputError
-from ._heart_files import read_segmentation
+from ._heart_files import LabelImage, LabelledMesh, read_segmentation
 from ._heart_rules import PACING_SITES, Anatomy
 from ._heart_shape import Ventricles
 from ._job import Job
 from ._mesh_files import MM_PER_UNIT
 from ._mesh_grid import Grid, Mask, unbroken
-from ._mesh_job import STIMULUS_RADIUS_MM, as_toml, stimulus_for
+from ._mesh_job import STIMULUS_RADIUS_MM, as_toml
 from ._tool import finite, new_folder, positive, run
 
 _SIZES_MM = (5.0, 300.0)
@@ -32,7 +32,9 @@ _MOST_WALL_LOST = 0.003
 _FAST_LAYER_MM = 1.5
 _VELOCITIES = {"velocity_l": 0.65, "velocity_t": 0.4}
 _FAST_VELOCITY = 1.7
-_STIMULUS = {"radius": STIMULUS_RADIUS_MM} | stimulus_for(9)  # Twice the fast layer's S/m.
+# The thin fast layer drains little. A stronger one drives cells so far past their peak that the
+# automatic step is unstable there: see journal/bugs/patient-11.md.
+_STIMULUS = {"radius": STIMULUS_RADIUS_MM, "duration": 2.0, "amplitude": 2.0}
 _MS_PER_MM = 1.5  # The run's length, for the heart's size.
 _FIT = {
     "kind": "fit",
@@ -76,14 +78,20 @@ def _parser() -> argparse.ArgumentParser:
     # It answers the refusal of a heart that lies as in a mirror. It is unset because a wrong answer
     # winds the fibres the wrong way. Give it once you know the file's frame. See journal/hearts.md.
     add("--mirrored", choices=["yes", "no"], help="whether the file's frame is left-handed")
+    # It answers the refusal of a ventricle that is open at both ends. See journal/hearts.md.
+    add("--apex", type=finite, nargs=3, metavar=("X", "Y", "Z"), help="in mm, if it is asked for")
     return parser
 
 
 def _make_case(options: argparse.Namespace) -> None:
     with new_folder(options.out) as folder:
         notes: list[str] = []
-        heart, cells = _on_a_grid(options, notes)
-        anatomy, spacing = Anatomy(heart, cells, options), heart.grid.spacing
+        segmentation = read_segmentation(options)
+        heart, cells = _on_a_grid(segmentation, options.spacing, notes)
+        anatomy, spacing = (
+            Anatomy(heart, cells, segmentation.resolution, options),
+            heart.grid.spacing,
+        )
         size = float(np.ptp(anatomy.places, axis=0).max())
         is_fast = anatomy.fast_layer(
             max(_FAST_LAYER_MM * min(size / _CELLS_ACROSS, 1), 1.5 * spacing)
@@ -109,6 +117,11 @@ def _make_case(options: argparse.Namespace) -> None:
     print(f", of which the left ventricle has {anatomy.is_of_lv.mean():.0%}", *notes, sep="\n")
     if anatomy.is_trabecular.any():
         print(f"{anatomy.is_trabecular.mean():.1%} of the cells are taken for trabeculae")
+    print(f"from the apex, the base lies towards {anatomy.frame[2].round(2).tolist()}")
+    if not anatomy.knows_septum:
+        print(
+            "the ventricle lies in no scanner's frame, so the septum's side is a guess; give --rv"
+        )
     for site, place in anatomy.sites().items():
         print(f"site at {place.round(1).tolist()} mm and {site.start:g} ms: {site.name}")
     lie = f"upright in {scanner}" if scanner else "turned to suit the heart's axes"
@@ -116,24 +129,27 @@ def _make_case(options: argparse.Namespace) -> None:
     print(f"Next: adhex run {shlex.quote(str(options.out / 'job.toml'))} --out RESULT")
 
 
-def _on_a_grid(options: argparse.Namespace, notes: list[str]) -> tuple[Ventricles, Mask]:
+def _on_a_grid(
+    segmentation: LabelImage | LabelledMesh, given: float | None, notes: list[str]
+) -> tuple[Ventricles, Mask]:
     """With its simulated cells. The default spacing shrinks until it keeps the wall."""
-    segmentation = read_segmentation(options)
     size = float(np.ptp(segmentation.outline, axis=0).max())
     if not _SIZES_MM[0] <= size <= _SIZES_MM[1]:
         raise BadInputError(f"the heart would be {size:.3g} mm across; check --unit and the labels")
     defaults = [float(f"{one * min(size / _CELLS_ACROSS, 1):.2g}") for one in _SPACINGS_MM]
-    for spacing in [options.spacing] if options.spacing else defaults:
+    for spacing in [given] if given else defaults:
         notes.clear()
         heart = segmentation.on_grid(spacing, notes)
         cells = unbroken(heart.wall)
         # A rough surface loses its bumps, which does no harm.
         kept = ndimage.binary_dilation(cells, np.ones((3, 3, 3)))
-        if (lost := 1 - kept[heart.wall].mean()) <= _MOST_WALL_LOST:
+        if (lost := 1 - kept[heart.wall].mean()) > _MOST_WALL_LOST:
+            fault = f"{lost:.1%} of the wall is under two cells thick"
+        elif segmentation.has_holes(heart, cells):
+            fault = "the wall is so thin between two slices that it has a hole"
+        else:
             return heart, cells
-    raise BadInputError(
-        f"at {spacing:g} mm, {lost:.1%} of the wall is under two cells thick; lower --spacing"
-    )
+    raise BadInputError(f"at {spacing:g} mm, {fault}; lower --spacing")
 
 
 def _write_image(file: Path, values: Any, grid: Grid, cells: Mask) -> None:

@@ -316,3 +316,111 @@ def test_bad_input_names_its_cause_and_writes_nothing(capsys):
         heart(f"{command} --out case", 2)
         assert cause in capsys.readouterr().err, command
         assert not list(Path().glob("case")) + list(Path().glob(".adhex*"))
+
+
+def write_stack(name, inner, turn, wall=6, shifts=None, rv=False, errors=0):
+    """Rings with those inner radii, from the apex up, in slices of 10 mm."""
+    x, y, z = np.meshgrid(*[np.arange(-45, 60, 1.5)] * 2, np.arange(len(inner)), indexing="ij")
+    shift = np.zeros(len(inner)) if shifts is None else np.array(shifts)
+    phases = np.random.default_rng(0).uniform(0, 7, len(inner))
+    beyond = np.hypot(x - shift[z], y) - np.array(inner)[z]
+    labels = np.where(beyond < wall, WALL, 0)
+    labels[beyond < errors * np.sin(5 * np.arctan2(y, x) + phases[z])] = LV
+    if rv:
+        labels[(labels == 0) & (np.hypot(x - 16, y) < 14 + 3.5 * z)] = RV
+    affine = np.eye(4)
+    affine[:3] = np.column_stack([turn * [1.5, 1.5, 10], SHIFT - turn @ [45, 45, 0]])
+    nibabel.Nifti1Image(labels.astype(np.uint8), affine).to_filename(name)
+
+
+@pytest.mark.parametrize("inner", [[21, 22, 22, 22, 21, 18], [20, 22, 22, 22, 22, 20]])
+def test_a_ventricle_that_is_open_at_both_ends_stands_upright(inner, capsys):
+    turn = in_the_scanner()
+    write_stack("both.nii", inner, turn, rv=True)
+    heart(f"both.nii {LABELS} --spacing 1.5 --out both")
+    assert sites("both", turn)[:, 2].min() > 28
+    write_stack("lone.nii", inner, np.eye(3))
+    lone = f"lone.nii --wall {WALL} --lv {LV} --spacing 1.5 --out lone"
+    heart(lone, 2)
+    assert "give --apex" in capsys.readouterr().err
+    heart(f"{lone} --apex {' '.join(map(str, SHIFT))}")
+    assert sites("lone", np.eye(3))[:, 2].min() > 28
+    assert "the septum's side is a guess" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(
+    ("signs", "answer"), [((1, 1, 1), "no"), ((-1, -1, 1), "no"), ((-1, 1, 1), "yes")]
+)
+def test_a_lone_ventricle_has_its_septum_where_its_scanner_has_it(signs, answer):
+    turn = np.diag(signs) @ in_the_scanner()
+    write_image("lv.nii", 2 * np.eye(3), turn, rv=False)
+    heart(f"lv.nii --wall {WALL} --lv {LV} --spacing 1.5 --mirrored {answer} --out case")
+    septum, front, _ = sites("case", turn)
+    assert septum[0] > 15 and front[1] > 10
+
+
+@pytest.mark.parametrize(("labels", "wall"), [("", 6), (f"--wall {WALL} --lv {LV}", 2.5)])
+def test_the_wall_stays_closed_between_shifted_slices(labels, wall):
+    shifts = [0, 6, 0, -6, 0, 0]
+    write_stack("stack.nii", [8, 16, 20, 22, 22, 22], TURN, wall, shifts)
+    if not labels:
+        image = nibabel.load("stack.nii")
+        nibabel.Nifti1Image(1.0 * (image.get_fdata() == WALL), image.affine).to_filename(
+            "stack.nii"
+        )
+    heart(f"stack.nii {labels} --spacing 1 --mirrored no --out case")
+    x, y, z = read("case", "mask")[1].T
+    turns = np.arctan2(y, x - np.interp(z, 10 * np.arange(6), shifts))
+    assert np.histogram2d(z, turns, [20, 18], [(10, 50), (-np.pi, np.pi)])[0].min() > 5
+
+
+def test_the_errors_of_contours_are_no_trabeculae(capsys):
+    write_stack("drawn.nii", [10, 17, 21, 22, 22, 22], TURN, wall=8, errors=1.5)
+    heart(f"drawn.nii --wall {WALL} --lv {LV} --mirrored no --out case")
+    assert "trabeculae" not in capsys.readouterr().out
+
+
+def test_labels_that_were_scaled_into_whole_numbers_are_labels():
+    write_image("plain.nii", 2 * np.eye(3))
+    image = nibabel.load("plain.nii")
+    labels = np.array([0, 1, 2, 7.0])[np.asarray(image.dataobj)]
+    nibabel.Nifti1Image(labels, image.affine, dtype=np.uint8).to_filename("scaled.nii")
+    heart(f"plain.nii {LABELS} --spacing 1.5 --out plain")
+    heart("scaled.nii --wall 2 --lv 7 --rv 1 --spacing 1.5 --out scaled")
+    assert (read("plain", "depth")[0] == read("scaled", "depth")[0]).all()
+
+
+def test_a_volumes_listed_faces_have_their_own_labels():
+    """Only the endocardium and the base are listed, and one node is unused."""
+    own = 2.0 * np.moveaxis(np.mgrid[-15:16, -15:16, -24:6], 0, -1)
+    labels = labels_at(own + 1, rv=False)
+    numbers = np.arange(labels.size).reshape(labels.shape)
+    around, boxes, faces = np.array([(0, 0), (1, 0), (1, 1), (0, 1)]), [], []
+    for at in np.argwhere(labels == WALL):
+        boxes.append([numbers[tuple(at + np.r_[way, z])] for z in (0, 1) for way in around])
+        for axis, side in np.ndindex(3, 2):
+            beyond = at + (2 * side - 1) * np.eye(3, dtype=int)[axis]
+            is_base = own[tuple(beyond)][2] + 1 >= TOP
+            if is_base or labels[tuple(beyond)] == LV:
+                corners = at + np.insert(around, axis, side, axis=1)
+                faces.append((numbers[tuple(corners.T)], 1 if is_base else 3))
+    cells = [*(corners for corners, _ in faces), *boxes]
+    lines = ["# vtk DataFile Version 3.0\nheart\nASCII\nDATASET UNSTRUCTURED_GRID"]
+    lines += [f"POINTS {labels.size} double", *(own.reshape(-1, 3) @ TURN.T + SHIFT).ravel()]
+    lines += [f"CELLS {len(cells)} {sum(len(one) + 1 for one in cells)}"]
+    lines += [number for one in cells for number in (len(one), *one)]
+    lines += [f"CELL_TYPES {len(cells)}", *[9] * len(faces), *[12] * len(boxes)]
+    lines += [f"CELL_DATA {len(cells)}\nSCALARS labels int 1\nLOOKUP_TABLE default"]
+    lines += [*(label for _, label in faces), *[4] * len(boxes)]
+    Path("heart.vtk").write_text("\n".join(map(str, lines)) + "\n")
+    heart("heart.vtk --lv 3 --base 1 --spacing 1.3 --out case")
+    assert np.quantile(errors_of_helix("case"), 0.9) < 15
+
+
+def test_the_job_is_stable_at_the_longest_automatic_step(local):
+    write_image("labels.nii", 2 * np.eye(3))
+    heart(f"labels.nii {LABELS} --spacing 0.9 --out case")
+    job = adhex.Job.load("case/job.toml")
+    dt = 0.9 * job.check()["stability_limit"]
+    job = job.replace(time={"duration": 150 * dt, "dt": dt, "trace_interval": dt})
+    assert np.isfinite(local.run(job).activation(0)).sum() > 1000
