@@ -16,3 +16,5 @@
 **A third answer.** With the same files and other prepared values, either the user or the release has changed something. Taking the fit may be wrong, and starting again loses it. So the command stops, and names the folder. A key is refused in that case, as before.
 
 **A trap.** A conductivity that is tuned from a velocity may differ between releases, and was excused for that. That was safe only while all files' hashes had to agree. The excuse now needs that very file to be unchanged (`Source.AChangedVelocityIsNoOtherTuning`).
+
+**The step.** The recorded keys have the step that the release chose, so a release that chooses another would lose every such fit. If the file states none, the earlier step counts as its own within 10%. One that is further off leaves the doubt.

@@ -39,7 +39,10 @@ Likeness likeness_of(const Job& stored, const Submission& submission) {
     const jobs::Layout layout = layout_of(stored);
     const Job alike = layout == layout_of(given) ? given : submission.job_cut_as(layout);
     if (control::checksum_of(stored) == control::checksum_of(alike)) return Likeness::same;
-    return control::compare_sources(stored, alike);
+    if (alike.problem.dt == layout.dt) return control::compare_sources(stored, alike);
+    // Either the user has taken the step out of the file, or the releases choose others.
+    return std::min(Likeness::unsure,
+                    control::compare_sources(stored, submission.job_cut_as(layout, true)));
   } catch (const Failure& failure) {
     if (failure.kind() == FailureKind::other) throw;
     return Likeness::different;  // Its file can't be cut in that way.

@@ -7,7 +7,6 @@
 #include "model/equation.hpp"
 #include "protocol/footprint.hpp"
 #include "setup/cutters/layout.hpp"
-#include "setup/velocities/velocities.hpp"
 
 namespace adhex::client {
 
@@ -35,16 +34,15 @@ Submission::Submission(Job job, Fetch fetch)
   validate(prepared_.job);
 }
 
-Job Submission::job_cut_as(const jobs::Layout& layout) const {
+Job Submission::job_cut_as(const jobs::Layout& layout, bool with_any_step) const {
   if (!file_) return job();
   formats::JobFile file = *file_;
   file.grid.blocks = file.grid.blocks.value_or(layout.block_counts);
   file.time.round_steps = file.time.round_steps.value_or(layout.round_steps);
   file.time.cuts_on_tiles = layout.sleeps || layout.kept_awake;
-  // The step that velocities get depends a little on their tuning.
+  // Releases choose slightly other steps. One that is far off was more likely stated.
   const bool near = std::abs(layout.dt / job().problem.dt - 1) < 0.1;
-  if (near && setup::has_velocities(file) && !file.time.dt && !file.time.steps)
-    file.time.dt = layout.dt;
+  if ((near || with_any_step) && !file.time.dt && !file.time.steps) file.time.dt = layout.dt;
   formats::Prepared prepared = setup::prepare(file, {});
   formats::record(file, prepared);
   return prepared.job;

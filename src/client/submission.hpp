@@ -30,7 +30,8 @@ class Submission {
   const formats::Prepared& prepared() const { return prepared_; }
   const Job& job() const { return prepared_.job; }
   /// The job that its file makes with `layout` for the defaults. It reads the arrays again.
-  Job job_cut_as(const jobs::Layout& layout) const;
+  /// Unless `with_any_step`, it takes only a step that is near its own.
+  Job job_cut_as(const jobs::Layout& layout, bool with_any_step = false) const;
   /// For another release's job of the same file. `fetch` gives its inputs, if they differ.
   void replace_job(Job job, Fetch fetch);
 

@@ -51,6 +51,7 @@ def test_another_job_starts_afresh_and_one_in_doubt_stops(stored):
     (folder,) = (stored / "archive").iterdir()
     doubled = {"data": "signals.npy", "gain": 2}
     assert str(folder) in run(lambda keys: keys["beat"][0].update(observed_signals=doubled), 2)
+    assert str(folder) in run(lambda keys: keys["time"].pop("dt"), 2)
     assert "starts afresh" in run(lambda keys: keys["fit"].update(iterations=0), 0)
 
 

@@ -6,6 +6,7 @@
 
 #include "os/caller.hpp"
 #include "protocol/piece.hpp"
+#include "protocol/upgrade.hpp"
 
 namespace adhex::client {
 namespace {
@@ -53,6 +54,21 @@ TEST_F(SubmissionTest, SuppliesEachWantedPieceOnceHoweverManyWereKept) {
     EXPECT_EQ(supplied(submission, {pieces.begin() + 1, pieces.end()}),
               std::multiset<Hash>(pieces.begin() + 1, pieces.end()));
   }
+}
+
+TEST_F(SubmissionTest, TakesAnotherReleasesStepIfItStatesNoneAndThatIsNear) {
+  formats::JobFile silent = file();
+  silent.time = {.duration = 1};
+  const Submission submission(silent, {});
+  const double own = submission.job().problem.dt;
+  jobs::Layout layout = layout_of(submission.job());
+  layout.dt = 0.95 * own;
+  EXPECT_EQ(submission.job_cut_as(layout).problem.dt, layout.dt);
+  layout.dt = 0.5 * own;
+  EXPECT_EQ(submission.job_cut_as(layout).problem.dt, own);
+  EXPECT_EQ(submission.job_cut_as(layout, true).problem.dt, layout.dt);
+  layout.dt = 0.024;
+  EXPECT_EQ(Submission(file(), {}).job_cut_as(layout, true).problem.dt, 0.025);
 }
 
 TEST_F(SubmissionTest, CutsAFitWithAMaskAndTracesAgain) {
