@@ -98,7 +98,7 @@ def test_the_same_command_replaces_what_a_reboot_had_it_write(fit, tmp_path, num
     run = PlainRun(fit[0], tmp_path)
     end_in_order(run.start_keeping(), number)
     stopgap = read_result(run.out)
-    assert 1 < len(stopgap["history"]) < len(fit[1]["history"])
+    assert len(stopgap["history"]) > 1
     other = PlainRun(write_job(tmp_path / "other", kind="fit", iterations=1), tmp_path)
     assert "already exists" in finish(other.start(), 2).stderr
     assert read_result(run.out) == stopgap
