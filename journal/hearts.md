@@ -119,3 +119,5 @@ The rules above had met only made-up hearts. These are the end-diastolic labels 
 
 **The base.** Patient 47's two openings cancel. Our first guess was that the lining of a tube faces least along it. That was 17 degrees off, and the ends were then not found, so rays find the openings.
 The rings' centres drew patient 38's axis 95 degrees aside, since its cavity is wider than long. An axis over 53 degrees from the opening's is now dropped.
+
+The other 50 hearts were run once, after all of this. All were taken at 1 mm and stood upright. One had a hole in 0.01% of its rays, and the worst had 5.3% of false trabeculae. Two axes of the 99 are still over 35 degrees from their slices' normal.

@@ -173,7 +173,9 @@ class Job:
         if name.endswith("_reach"):
             return "mm"
         units = {one: unit for unit, names in _UNITS.items() for one in names}
-        return (units | _core.parameter_units(model.get("name"))).get(name, "1")
+        if table in ("", "model", "tissue", "fit.bounds"):
+            units |= _core.parameter_units(model.get("name"))
+        return units.get(name, "1")
 
 
 JobLike = Job | Mapping[str, Any] | StrPath

@@ -184,7 +184,8 @@ class Result:
 
         That by an initial state, such as "initial_v", is the sum of all beats'.
         """
-        if f"grad_{parameter}" not in self.arrays and parameter.startswith("initial_"):
+        # The array "grad_initial_w_1" is that of a state w in beat 1, even beside a state w_1.
+        if parameter.startswith("initial_") and f"grad_{parameter}_0" in self.info["outputs"]:
             beats = range(len(self.info["beats"]))
             return reduce(np.add, (self[f"grad_{parameter}_{beat}"] for beat in beats))
         if parameter == "fibres":

@@ -1,13 +1,18 @@
 """What the converter makes of steep switches, of parameters, and of unusual cells."""
 
+import re
+
+import myokit.formats
 import numpy as np
 import pytest
 from adhex import BadInputError
-from adhex._cellml.conversion import convert
+from adhex._cellml.branches import without_jumps
+from adhex._cellml.conversion import _smoothed, convert
 from adhex._cellml.quotients import without_zero_by_zero
 from adhex._cellml.reading import CellFile
 from adhex._cellml.switches import sigmoid_strides
 from adhex._cellml.terms import ONE, VOLTAGE, evaluated, make, symbol
+from adhex._cellml.trial import rest_and_crossing
 from harness import adhex, adhex_json
 from model_jobs import write
 from test_cellml import saved
@@ -180,3 +185,80 @@ def test_a_guard_that_no_series_replaces_is_kept(tmp_path):
     rate = "k = 10\ndot(u) = if(abs(V + 50) < 1e-7, 0.123, (V + 50) / log(1 + (V + 50) / (20 * k)))"
     file = saved(tmp_path, CELL.replace("dot(u) =", rate + " / 1e6 +"))
     assert "0.123" in convert(file, "toy", ["k"])[0]
+
+
+def with_sodium_gate(formula):
+    return FAST_CELL.replace("1 / (1 + exp(-(V + 40) / 0.5))", formula)
+
+
+@pytest.mark.parametrize(
+    "formula",
+    [
+        "piecewise(V < -55, 0.001, V >= -55 and V < -15, 0.001 + (V + 55) / 40, 1.001)",
+        "piecewise(V >= -15, 2, V < -55, 1, V >= -55 and V < -15, 1 + (V + 55) / 40, 7)",
+    ],
+)
+def test_pieces_that_state_their_ranges_have_no_jump(formula, tmp_path):
+    cell = CellFile(saved(tmp_path, with_sodium_gate(formula))).cell([])
+    assert without_jumps(cell.rates, cell.initial | cell.defaults, 5)[1] == []
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        with_sodium_gate("if(V < -50, 0, 0.9)"),
+        FAST_CELL.replace("rest * (1 - h) / 20", "rest * (if(V < -84.5, 1, 0.3) - h) / 20"),
+    ],
+    ids=["threshold", "near rest"],
+)
+def test_a_blend_keeps_the_speed_of_fronts_in_rested_tissue(text, tmp_path):
+    cell = CellFile(saved(tmp_path, text)).cell([])
+    blended, beat = _smoothed(cell, [])
+    times = [rest_and_crossing(one, beat.dt)[1] for one in (cell, blended)]
+    assert np.isfinite(times[0]) and times[1] == pytest.approx(times[0], rel=0.005)
+
+
+def test_only_a_pulse_or_a_named_current_is_the_stimulus(tmp_path):
+    def with_current(formula):
+        text = FAST_CELL.replace("dot(V) = ", "dot(V) = -applied + ")
+        return CellFile(saved(tmp_path, f"{text}applied = {formula}\n    in [A/F]\n"))
+
+    assert "applied, was set to 0" in with_current("if(engine.time < 2, -40, 0)").notes()[-1]
+    with pytest.raises(BadInputError, match="depends on the time"):
+        with_current("1 - exp(-engine.time)").cell([])
+
+
+def edited(folder, text, version, pattern, replacement):
+    file = folder / "edited.cellml"
+    myokit.formats.exporter("cellml").model(str(file), myokit.parse_model(text), version=version)
+    content, count = re.subn(pattern, replacement, file.read_text(), count=1, flags=re.DOTALL)
+    assert count == 1
+    file.write_text(content)
+    return file
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+def test_a_components_rates_are_per_its_own_unit_of_time(version, tmp_path):
+    text = FAST_CELL.replace("membrane.n =", "slow.n =").replace("n^2", "slow.n^2")
+    text = text.replace("dot(n) = (1 - rest - n) / 200", "[slow]\ndot(n) = (1 - n) / 0.2")
+    time = r'(<component name="slow">.*?<variable name="time" units=)"ms"'
+    cell = CellFile(edited(tmp_path, text, version, time, r'\1"second"')).cell([])
+    assert evaluated(cell.rates, cell.initial | cell.defaults)[cell.rates[2]] == 1 / 200
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+def test_a_value_that_the_file_lacks_is_refused_if_it_is_used(version, tmp_path):
+    def without_value(name):
+        own = rf'(<variable name="{name}"[^>]*?) initial_value="[^"]*"'
+        return CellFile(edited(tmp_path, CELL + "idle = 2\n", version, own, r"\1")).cell([])
+
+    assert len(without_value("idle").rates) == 3
+    with pytest.raises(BadInputError, match="g_in has no value"):
+        without_value("g_in")
+
+
+def test_a_connection_whose_units_do_not_convert_is_refused(tmp_path):
+    text = CELL.replace("g_in = 3.3", "g_in = bath.warmth / 94") + "[bath]\nwarmth = 310\n in [K]\n"
+    own = r'(<component name="bath">.*?<variable name="warmth" units=)"\w+"'
+    with pytest.raises(BadInputError, match="units don't convert"):
+        CellFile(edited(tmp_path, text, "1.0", own, r'\1"celsius"'))

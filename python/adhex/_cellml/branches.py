@@ -30,6 +30,29 @@ def _edges(condition: Term) -> list[float]:
     return edges
 
 
+def _is_on_voltage(term: Term) -> bool:
+    return term.operation == "where" and term.parts[0].symbols == VOLTAGE.symbols
+
+
+def _without_idle_edges(term: Term, decided: Term | None = None) -> Term:
+    """A piece's condition may repeat an edge of the pieces before it, where it is never taken.
+    Where those have `decided`, it may as well hold or not."""
+    if not _is_on_voltage(term):
+        return term
+    condition, then, otherwise = term.parts
+
+    def either(other: Term) -> Term:
+        if decided is None:
+            return other
+        return make("not", make("and", make("not", decided), make("not", other)))
+
+    if decided is not None:
+        alike = condition, either(condition), make("and", make("not", decided), condition)
+        condition = min(alike, key=lambda one: len(_edges(one)))
+    then = _without_idle_edges(then, either(make("not", condition)))
+    return make("where", condition, then, _without_idle_edges(otherwise, either(condition)))
+
+
 def _bridge(gap: Term, slope: Term, edge: float, reach: float) -> Term:
     """It has half of that gap and slope at the edge, and falls smoothly to 0 within `reach`."""
     nearness = ONE - make("abs", VOLTAGE - edge) * (1 / reach)
@@ -47,7 +70,7 @@ def without_jumps(
     jumps = set[float]()
 
     def mend(term: Term) -> Term:
-        if term.operation != "where" or term.parts[0].symbols != VOLTAGE.symbols:
+        if not _is_on_voltage(term):
             return term
         condition, then, otherwise = term.parts
         edges = _edges(condition)
@@ -69,4 +92,4 @@ def without_jumps(
             jumps.update([round(edge, 6)] if bridge.symbols else [])
         return make("where", condition, then, otherwise)
 
-    return rewritten(rates, mend), sorted(jumps)
+    return rewritten(rewritten(rates, _without_idle_edges), mend), sorted(jumps)

@@ -1,5 +1,6 @@
 """The steps of an import, and what the user is told of each."""
 
+import math
 from dataclasses import replace
 from itertools import chain
 from pathlib import Path
@@ -12,11 +13,12 @@ from .quotients import poles, without_zero_by_zero
 from .reading import CellFile
 from .switches import Switch, branch_strides, sigmoid_strides, widened, without_overflows
 
-# mV on either side of a jump. The widest is taken that keeps the action potential's length.
-REACHES = (5.0, 2.5, 1.0)
+# mV on either side of a jump. The widest is taken that keeps the cell's beat and its tissue.
+REACHES = (5.0, 2.5, 1.0, 0.4)
 LARGEST_SHIFT = 0.5  # ms
 # What a wider switch may move: the resting voltage, in mV, and a front's time, as a share.
 LARGEST_DRIFT, LARGEST_DELAY = 0.05, 0.002
+BLENDS_DELAY = 0.005  # A jump that is left spoils gradients, so a blend may move a front more.
 # Of a slope of the repolarisation. The aim is lower, since tissue meets a switch at other speeds.
 LARGEST_ERROR, AIMED_ERROR = 0.01, 0.003
 # How far the argument of a switch that is steep moves in a step, and that of one that was widened.
@@ -35,14 +37,24 @@ def _smoothed(cell: Cell, notes: list[str]) -> tuple[Cell, trial.Beat]:
         # A guard may have hidden a quotient.
         smooth = replace(cell, rates=without_zero_by_zero(rates, cell.defaults)[0])
         beat = trial.beat_of(smooth, published.dt) if jumps else published
-        if beat and abs(beat.duration - published.duration) < LARGEST_SHIFT:
+        lasts_as_long = beat and abs(beat.duration - published.duration) < LARGEST_SHIFT
+        if beat and lasts_as_long and not (jumps and _changes_tissue(cell, smooth, published.dt)):
             if jumps:
                 notes.append(
                     f"rates that jump at {_listed(jumps)} were joined over {2 * reach:g} mV"
                 )
             return smooth, beat
-    notes.append(f"its jumps at {_listed(jumps)} were left, since they shape its action potential")
+    notes.append(
+        f"its jumps at {_listed(jumps)} were left, since they shape its beat or its fronts"
+    )
     return cell, published
+
+
+def _changes_tissue(cell: Cell, other: Cell, dt: float) -> bool:
+    (rest, time), (new_rest, new_time) = (trial.rest_and_crossing(one, dt) for one in (cell, other))
+    return abs(new_rest - rest) > LARGEST_DRIFT or not math.isclose(
+        new_time, time, rel_tol=BLENDS_DELAY
+    )
 
 
 def _is_same_tissue(cell: Cell, other: Cell, dt: float) -> bool:

@@ -2,17 +2,16 @@
 
 import math
 import re
-import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import myokit
-import myokit.formats
 from myokit.lib import guess
 
 from .._errors import BadInputError
 from .cell import Cell, Parameter
+from .parsing import parse
 from .terms import ONE, VOLTAGE, ZERO, Term, affine_slope, make, number, symbol
 
 MOST_INPUTS = 64  # States and parameters together.
@@ -110,8 +109,26 @@ def _voltage_of(model: Any) -> Any:
     raise BadInputError("none of its states is the membrane's voltage")
 
 
-def _factor_to(unit: str, variable: Any, role: str) -> float:
-    own = variable.unit(myokit.UNIT_STRICT)
+def _stimulus_of(model: Any) -> Any:
+    """Myokit guesses any current that depends on the time alone, such as a pump that starts up.
+    It passes over a stimulus whose unit is not a current's."""
+
+    def is_named(variable: Any) -> bool:
+        is_tagged = variable.meta.get("oxmeta") == "membrane_stimulus_current"
+        return is_tagged or bool(re.fullmatch("(?i)i_?st|.*stim.*", variable.name()))
+
+    def is_pulse(variable: Any) -> bool:
+        own = list(variable.rhs().walk((myokit.If, myokit.Piecewise)))
+        return bool(own or any(map(is_pulse, variable.refs_to())))
+
+    guessed = guess.stimulus_current(model)
+    if guessed is not None and (is_named(guessed) or is_pulse(guessed)):
+        return guessed
+    return next((v for v in model.variables() if re.fullmatch("(?i)i_?stim", v.name())), None)
+
+
+def _factor_to(unit: str, variable: Any, role: str, own: Any = None) -> float:
+    own = variable.unit(myokit.UNIT_STRICT) if own is None else own
     try:
         return float(myokit.Unit.conversion_factor(own, unit))
     except myokit.IncompatibleUnitError:
@@ -134,12 +151,8 @@ def _short_names(variables: list[Any], taken: set[str]) -> list[str]:
 
 class CellFile:
     def __init__(self, path: Path) -> None:
-        try:
-            with warnings.catch_warnings(action="ignore"):
-                self._model = myokit.formats.importer("cellml").model(str(path))
-            self._model.validate()
-        except myokit.MyokitError as error:
-            raise BadInputError(f"Myokit can't read it as CellML: {error}") from None
+        self._file = parse(path)
+        self._model = self._file.model
         voltage = _voltage_of(self._model)
         self._states = [voltage, *(s for s in self._model.states() if s is not voltage)]
         if len(self._states) > MOST_INPUTS:
@@ -148,17 +161,19 @@ class CellFile:
             )
         self._names = ["v", *_short_names(self._states[1:], TAKEN_NAMES)]
         self._to_mv = _factor_to("mV", voltage, "voltage")
-        self._to_ms = _factor_to("ms", self._model.time(), "time")
-        self._stimulus = guess.stimulus_current(self._model)
-        if self._stimulus is None:  # Myokit passes over one whose unit is not a current's.
-            named = (v for v in self._model.variables() if re.fullmatch("(?i)i_?stim", v.name()))
-            self._stimulus = next(named, None)
+        self._to_ms = [
+            _factor_to(
+                "ms", self._model.time(), "time", self._file.time_units.get(s.parent().name())
+            )
+            for s in self._states
+        ]
+        self._stimulus = _stimulus_of(self._model)
         if (start := voltage.initial_value(as_float=True) * self._to_mv) >= -10:
             raise BadInputError(f"its voltage {voltage} starts at {start:g} mV, far above any rest")
 
     def notes(self) -> list[str]:
         found = [f"the voltage is {self._states[0]}"]
-        if self._to_mv != 1 or self._to_ms != 1:
+        if self._to_mv != 1 or {*self._to_ms} != {1}:
             found.append("the voltage and the time were converted to mV and ms")
         if self._stimulus is not None:
             found.append(f"its own stimulus, {self._stimulus}, was set to 0")
@@ -233,7 +248,13 @@ class CellFile:
         known[myokit.Name(self._states[0])] = VOLTAGE * (1 / self._to_mv)
         if self._stimulus is not None:
             known[myokit.Name(self._stimulus)] = ZERO
-        rates = [_term_of(s.lhs(), s, known) * (1 / self._to_ms) for s in self._states]
+        timed = zip(self._states, self._to_ms, strict=True)
+        rates = [_term_of(state.lhs(), state, known) * (1 / to_ms) for state, to_ms in timed]
+        used = {name.var().qname() for name in known if name.var() is not self._stimulus}
+        if unvalued := [name for name in self._file.unvalued if name in used]:
+            raise BadInputError(
+                f"its variable {unvalued[0]} has no value; give it an initial_value"
+            )
         initial = [float(state.initial_value(as_float=True)) for state in self._states]
         rates[0] *= self._to_mv
         initial[0] *= self._to_mv
