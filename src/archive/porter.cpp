@@ -153,8 +153,8 @@ class Unpacking {
   }
 
   void check_and_store(const Unpack::Piece& piece, const Bytes& bytes) {
-    const auto stored = lifetime_.bind([this](const std::optional<store::PutError>& error) {
-      if (error) error_ = {ArchiveError::Kind::cluster, error->reason};
+    const auto stored = lifetime_.bind([this](const store::Put& put) {
+      if (put.error) error_ = {ArchiveError::Kind::cluster, put.error->reason};
       if (--unstored_ == 0) read_batch();
     });
     store::take_checksum(tools_.host, bytes, lifetime_.bind([=, this, &piece](const Hash& sum) {

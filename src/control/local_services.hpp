@@ -42,7 +42,7 @@ class LocalServices {
   virtual void find_lost(std::vector<PieceId> pieces,
                          std::function<void(store::Fetched::Status)> done) = 0;
   virtual void count_copies(std::vector<PieceId> pieces, bool thorough,
-                            std::function<void(std::size_t fewest)> done) = 0;
+                            std::function<void(const store::Counted&)> done) = 0;
   virtual store::Shortfall shortfall() const = 0;
   virtual store::Holdings review() = 0;
   virtual void collect(const store::Holdings& garbage) = 0;

@@ -12,6 +12,7 @@
 #include "protocol/assignment.hpp"
 #include "protocol/awake.hpp"
 #include "protocol/job_status.hpp"
+#include "protocol/vouchers.hpp"
 #include "store/holdings.hpp"
 #include "store/shortfall.hpp"
 
@@ -156,7 +157,8 @@ struct Report {
   Awake awake;                    ///< Only with a call, and once the driver knows it.
   std::optional<double> seconds;  ///< The job's, which a new leader knows only up to the last save.
   std::optional<std::int64_t> call_takes;  ///< Without a call: the Duration to send an open one.
-  ADHEX_FIELDS(job, epoch, standing, call, awake, seconds, call_takes)
+  ItemVouchers vouchers;                   ///< With a Progress or an Outcome: of its new items.
+  ADHEX_FIELDS(job, epoch, standing, call, awake, seconds, call_takes, vouchers)
 };
 
 struct Recorded {

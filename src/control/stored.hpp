@@ -87,9 +87,10 @@ struct JobRecord {
   std::uint32_t numerics = 0;  ///< Of the release that made `checksum`. It is 0 before format 8.
   /// By the latest submission with its key. Before format 8 only the job itself has that.
   std::optional<Accepted> accepted;
+  bool lacks_result = false;  ///< It is done, but see queues/lost_results.hpp.
   ADHEX_FIELDS(summary, token, steps, beats, bytes, stop, outputs, epoch, position, seconds,
                checksum, attended, abandoned, pause, keeps_job, archive, archive_news, numerics,
-               accepted)
+               accepted, lacks_result)
 
   bool has_outcome() const { return summary.state == JobState::done || !outputs.empty(); }
   bool has_result_record() const { return has_outcome() || keeps_job; }

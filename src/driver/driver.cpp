@@ -282,6 +282,7 @@ void Driver::record(Progress progress, const Callback& then) {
   state.depth = work_->saves.schedule().shape.depth;
   progress.state = saves::encode_state(state);
   leadership_.note(assignment_.id, epoch(), work_->program.awake());
+  leadership_.vouch(assignment_.id, epoch(), report_.vouchers_for(progress.manifest));
   const Duration asked = host_.now();
   leadership_.record(assignment_.id, progress, lifetime_.bind([this, progress, then, asked] {
     ADHEX_CHECK(recording_);
@@ -515,6 +516,7 @@ void Driver::finish() {
   state_ = State::ended;
   dismiss();
   leadership_.note(assignment_.id, epoch(), work_->program.awake());
+  leadership_.vouch(assignment_.id, epoch(), report_.vouchers_for(outcome.manifest));
   leadership_.finish(assignment_.id, epoch(), outcome);
 }
 

@@ -10,6 +10,7 @@
 
 #include "protocol/assignment.hpp"
 #include "protocol/awake.hpp"
+#include "protocol/vouchers.hpp"
 
 namespace adhex::driver {
 
@@ -24,6 +25,8 @@ class Leadership {
   virtual void finish(JobId job, Epoch epoch, const Outcome& outcome) = 0;
   /// To go with the next record() or finish().
   virtual void note(JobId job, Epoch epoch, const Awake& awake) = 0;
+  /// Likewise: who holds the items that it names for the first time.
+  virtual void vouch(JobId /*job*/, Epoch /*epoch*/, const ItemVouchers& /*vouchers*/) {}
   /// Pauses, but not beside a record(). `resumed` runs once the records hold the job with its true
   /// cotangents.
   virtual void show(JobId job, Epoch epoch, const Outcome& shown,

@@ -132,7 +132,8 @@ class Leader::Parts {
                    [&](const control::HealthReport& report) { detector_.receive(from, report); },
                    [&](const control::SpeedReport& report) { detector_.receive(report); },
                    [&](const control::CopyReport& report) {
-                     if (copy_watch_.receive(report)) second_copies_.note_loss();
+                     copy_watch_.receive(report);
+                     second_copies_.receive(report);
                    },
                    [&](const control::Call& call) { calls_.receive(from, call); },
                    [&](const control::Review& review) { answer(review); },

@@ -10,7 +10,7 @@ namespace {
 /// All but the count, which changes with every copy that is made.
 auto gist(const store::Shortfall& shortfall) {
   return std::tuple(shortfall.layout, shortfall.pieces > 0, shortfall.without_room > 0,
-                    shortfall.stuck_file, shortfall.damaged);
+                    shortfall.stuck_file, shortfall.lapses.count);
 }
 
 }  // namespace
@@ -46,15 +46,13 @@ void CopyReporter::report(Duration repeat_after) {
               }));
 }
 
-bool CopyWatch::receive(const control::CopyReport& report) {
+void CopyWatch::receive(const control::CopyReport& report) {
   const MemberEntry* node = members_.find(report.node);
-  if (node == nullptr || node->record.offer.incarnation != report.incarnation) return false;
+  if (node == nullptr || node->record.offer.incarnation != report.incarnation) return;
   control::CopyReport& last = reports_[report.node];
-  if (last.incarnation == report.incarnation && last.number >= report.number) return false;
-  const std::uint64_t known = last.incarnation == report.incarnation ? last.shortfall.damaged : 0;
+  if (last.incarnation == report.incarnation && last.number >= report.number) return;
   last = report;
   summary_.reset();
-  return report.shortfall.damaged > known;
 }
 
 /// A failing disk may never be listed, and its pieces' other holders report them.
@@ -66,7 +64,8 @@ const CopyWatch::Summary& CopyWatch::summary() const {
   for (const Member& member : members) {
     if (!members_.answers(member.name)) continue;
     const auto report = reports_.find(member.name);
-    if (report == reports_.end() || report->second.shortfall.layout != present) {
+    if (report == reports_.end() || report->second.incarnation != member.incarnation ||
+        report->second.shortfall.layout != present) {
       if (!member.disk_fails) summary.counting.push_back(member.name);
       continue;
     }

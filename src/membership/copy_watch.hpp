@@ -39,8 +39,7 @@ class CopyWatch {
  public:
   explicit CopyWatch(const MemberTable& members) : members_(members) {}
 
-  /// Returns whether it tells of copies that were newly found damaged.
-  bool receive(const control::CopyReport& report);
+  void receive(const control::CopyReport& report);
   /// Call it with every change of the members.
   void members_changed() { summary_.reset(); }
 

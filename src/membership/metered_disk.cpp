@@ -26,7 +26,8 @@ bool exceeds(Duration stalled, double limit, double bytes) {
 /// It is named as the input of hash 0, which never exists.
 std::string MeteredDisk::test_file() { return store::FileName().text(); }
 
-void MeteredDisk::write(const std::string& name, std::vector<Bytes> parts, Written done) {
+void MeteredDisk::write_checked(const std::string& name, std::vector<Bytes> parts,
+                                IsIntact is_intact, Written done) {
   if (writes_hang() && name != test_file()) return host_.after({}, [done] { done("writes hang"); });
   if (writes_.is_stuck(name)) return host_.after({}, [done] { done(file_hangs); });
   if (reads_.is_stuck(name)) {
@@ -40,8 +41,9 @@ void MeteredDisk::write(const std::string& name, std::vector<Bytes> parts, Writt
   }
   double bytes = bytes_per_write;
   for (const Bytes& part : parts) bytes += static_cast<double>(part.size());
-  host_.disk().write(name, std::move(parts),
-                     lifetime_.bind(writes_.watch(name, time_write(bytes, std::move(done)))));
+  host_.disk().write_checked(
+      name, std::move(parts), std::move(is_intact),
+      lifetime_.bind(writes_.watch(name, time_write(bytes, std::move(done)))));
 }
 
 void MeteredDisk::sync(const std::string& folder, Written done) {
@@ -55,7 +57,7 @@ void MeteredDisk::sync(const std::string& folder, Written done) {
                     }));
 }
 
-MeteredDisk::Written MeteredDisk::time_write(double bytes, Written done) {
+Disk::Written MeteredDisk::time_write(double bytes, Written done) {
   account();
   unwritten_ += bytes;
   largest_file_ = std::max(largest_file_, bytes);
@@ -65,7 +67,7 @@ MeteredDisk::Written MeteredDisk::time_write(double bytes, Written done) {
     written_ += bytes;
     if (unwritten_ == 0) backlog_ = {};
     writes_stalled_ = {};
-    if (error != file_hangs) error_ = error;
+    if (error != file_hangs && error != parts_changed) error_ = error;
     done(std::move(error));
   });
 }

@@ -9,14 +9,14 @@ namespace adhex::membership {
 
 class MeteredDisk final : public Disk {
  public:
-  using Written = std::function<void(std::optional<std::string>)>;
   explicit MeteredDisk(Host& host) : host_(host) {}
 
   /// The one file that is tried even while the disk hangs, since it can show that it does not.
   static std::string test_file();
 
   /// While writes hang, or this file's does, it fails at once. It replaces a file whose read hangs.
-  void write(const std::string& name, std::vector<Bytes> parts, Written done) override;
+  void write_checked(const std::string& name, std::vector<Bytes> parts, IsIntact is_intact,
+                     Written done) override;
   /// It fails once reads hang, or this file does.
   void read(const std::string& name, std::function<void(Contents)> done) override;
   void evict(const std::string& name) override {

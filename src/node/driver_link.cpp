@@ -37,6 +37,10 @@ void DriverLink::note(JobId job, Epoch epoch, const Awake& awake) {
   if (Driven* driven = find(job, epoch)) driven->report.awake = awake;
 }
 
+void DriverLink::vouch(JobId job, Epoch epoch, const ItemVouchers& vouchers) {
+  if (Driven* driven = find(job, epoch)) driven->report.vouchers = vouchers;
+}
+
 void DriverLink::show(JobId job, Epoch epoch, const Outcome& shown,
                       std::function<void(Inputs)> resumed) {
   call(job, epoch, control::Paused{shown});
@@ -115,6 +119,7 @@ void DriverLink::receive(const control::Recorded& recorded) {
   const auto* progress = driven == nullptr ? nullptr : std::get_if<Progress>(&driven->report.call);
   if (progress == nullptr || progress->save != recorded.save) return;
   driven->report.call = control::NoCall{};
+  driven->report.vouchers.clear();
   std::exchange(driven->recorded, {})();
 }
 

@@ -21,6 +21,7 @@ class DriverLink final : public driver::Leadership {
   void finish(JobId job, Epoch epoch, const Outcome& outcome) override;
   void suspect(JobId job, Epoch epoch, const std::vector<Trouble::Silence>& silences) override;
   void note(JobId job, Epoch epoch, const Awake& awake) override;
+  void vouch(JobId job, Epoch epoch, const ItemVouchers& vouchers) override;
   void show(JobId job, Epoch epoch, const Outcome& shown,
             std::function<void(Inputs)> resumed) override;
   void give_up(JobId job, Epoch epoch, const std::string& reason) override;

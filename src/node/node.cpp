@@ -93,7 +93,7 @@ class Node::Parts final : public control::LocalServices {
     store_.find_lost(std::move(pieces), std::move(done));
   }
   void count_copies(std::vector<PieceId> pieces, bool thorough,
-                    std::function<void(std::size_t)> done) override {
+                    std::function<void(const store::Counted&)> done) override {
     store_.count_copies(std::move(pieces), thorough, std::move(done));
   }
   store::Shortfall shortfall() const override { return store_.shortfall(); }

@@ -129,10 +129,14 @@ void Draft::remove_on_failure(const std::function<void()>& step) {
   try {
     step();
   } catch (const Failure&) {
-    opened_ = {};
-    ::unlink(unfinished_.c_str());
+    discard();
     throw;
   }
+}
+
+void Draft::discard() {
+  opened_ = {};
+  ::unlink(unfinished_.c_str());
 }
 
 void write_file(const fs::path& file, std::span<const Bytes> parts) {

@@ -43,6 +43,7 @@ class Draft {
 
   /// Syncs the draft, and renames it to the file. `finish` is given its path in between.
   void take_name(const std::function<void(const std::filesystem::path&)>& finish = {});
+  void discard();
 
  private:
   void remove_on_failure(const std::function<void()>& step);

@@ -107,17 +107,18 @@ void RealDisk::run_first(const std::string& name) {
   asio::post(*first.threads, [work = std::move(first.work), ended] { work(ended); });
 }
 
-void RealDisk::write(const std::string& name, std::vector<Bytes> parts,
-                     std::function<void(std::optional<std::string>)> done) {
+void RealDisk::write_checked(const std::string& name, std::vector<Bytes> parts, IsIntact is_intact,
+                             Written done) {
   const auto result = std::make_shared<std::optional<std::string>>();
-  const auto work = [this, name, parts = std::move(parts), result](const Callback& ended) {
+  const auto work = [this, name, parts = std::move(parts), is_intact = std::move(is_intact),
+                     result](const Callback& ended) {
     const auto written = [result, ended](std::optional<std::string> error) {
       *result = std::move(error);
       ended();
     };
     try {
       if (!path_of(name).has_filename()) fail("'{}' names a folder", name);
-      small_writes_.write(path_of(name), parts, written);
+      small_writes_.write(path_of(name), parts, written, is_intact);
     } catch (const std::exception& failure) {
       written(failure.what());
     }

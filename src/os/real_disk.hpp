@@ -22,8 +22,8 @@ class RealDisk final : public Disk {
   /// Locks `folder`, and removes what a crash left half written.
   RealDisk(asio::io_context& io, const std::filesystem::path& folder);
 
-  void write(const std::string& name, std::vector<Bytes> parts,
-             std::function<void(std::optional<std::string> error)> done) override;
+  void write_checked(const std::string& name, std::vector<Bytes> parts, IsIntact is_intact,
+                     Written done) override;
   void read(const std::string& name, std::function<void(Contents)> done) override;
   void abandon_reads(const std::string& name) override;
   void evict(const std::string& name) override;

@@ -25,14 +25,23 @@ std::optional<std::string> failure_of(const std::function<void()>& step) {
 }  // namespace
 
 void SmallWrites::write(const std::filesystem::path& file, std::span<const Bytes> parts,
-                        const Done& done) {
+                        const Done& done, const Disk::IsIntact& is_intact) {
   std::size_t size = 0;
   for (const Bytes& part : parts) size += part.size();
-  if (size > largest_small_file || open_drafts_ >= most_open_drafts)
-    return done(failure_of([&] { write_file(file, parts); }));
   std::shared_ptr<Draft> draft;
-  if (auto error = failure_of([&] { draft = std::make_shared<Draft>(file, parts); }))
-    return done(std::move(error));
+  const auto write_draft = [&] {
+    draft = std::make_shared<Draft>(file, parts);
+    if (!is_intact || is_intact(parts)) return;
+    draft->discard();
+    fail("{}", Disk::parts_changed);
+  };
+  if (auto error = failure_of(write_draft)) return done(std::move(error));
+  if (size > largest_small_file || open_drafts_ >= most_open_drafts) {
+    return done(failure_of([&] {
+      draft->take_name();
+      sync_folder(file.parent_path());
+    }));
+  }
   ++open_drafts_;
   asio::post(threads_,
              [this, draft, folder = file.parent_path(), done] { name(*draft, folder, done); });

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "os/files.hpp"
+#include "protocol/host.hpp"
 
 namespace adhex::os {
 
@@ -22,9 +23,10 @@ class SmallWrites {
   /// The threads must be joined before this is destroyed.
   explicit SmallWrites(asio::thread_pool& threads) : threads_(threads) {}
 
-  /// Like write_file(), on one of the threads. `done` runs on one of them too, once the file would
-  /// survive a power cut. A large file gains nothing by waiting, and is written at once.
-  void write(const std::filesystem::path& file, std::span<const Bytes> parts, const Done& done);
+  /// Like Disk::write_checked(), on one of the threads. `done` runs on one of them too, once the
+  /// file would survive a power cut. A large file gains nothing by waiting, and is written at once.
+  void write(const std::filesystem::path& file, std::span<const Bytes> parts, const Done& done,
+             const Disk::IsIntact& is_intact = {});
   std::uint64_t folder_syncs() const { return folder_syncs_; }
 
  private:

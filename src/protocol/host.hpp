@@ -10,6 +10,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -102,9 +103,16 @@ struct Task {
 class Disk {
  public:
   virtual ~Disk() = default;
+  using Written = std::function<void(std::optional<std::string> error)>;
   /// Replaces the file atomically. `done` gets nothing once it is synced, or else what went wrong.
-  virtual void write(const std::string& name, std::vector<Bytes> parts,
-                     std::function<void(std::optional<std::string> error)> done) = 0;
+  void write(const std::string& name, std::vector<Bytes> parts, Written done) {
+    write_checked(name, std::move(parts), {}, std::move(done));
+  }
+  /// Whether the parts still are what they were meant to be. It may run on any thread.
+  using IsIntact = std::function<bool(std::span<const Bytes> parts)>;
+  /// The same, but the file is replaced only if `is_intact` holds after the parts were written.
+  virtual void write_checked(const std::string& name, std::vector<Bytes> parts, IsIntact is_intact,
+                             Written done) = 0;
   struct Contents {
     std::optional<Bytes> bytes;
     bool missing = false;  ///< The disk says that there is no such file. An error says nothing.
@@ -138,6 +146,8 @@ class Disk {
   static constexpr std::string_view is_full = "the disk is full";
   /// And in these if the file is stuck.
   static constexpr const char* file_hangs = "one of its files hangs";
+  /// And in these if the parts were not intact, which is no fault of the disk.
+  static constexpr const char* parts_changed = "the bytes changed in memory while they waited";
 };
 
 /// Why a node may be silent, as far as its machine's own answers show.

@@ -37,6 +37,7 @@ void Report::merge(const Report& other) {
     Written& own = written[item];
     own.blocks.insert(own.blocks.end(), theirs.blocks.begin(), theirs.blocks.end());
     own.sums.insert(own.sums.end(), theirs.sums.begin(), theirs.sums.end());
+    own.vouchers.append(theirs.vouchers);
   }
   drop_unsaved_items();
   save_seconds = std::max(save_seconds, other.save_seconds);
@@ -66,6 +67,22 @@ void Report::drop_unsaved_items() {
     if (!saves.empty() && save <= saves.back()) return false;
     return !done || sweep::Item::named(name).kind != sweep::Item::Kind::frame;
   });
+}
+
+ItemVouchers Report::vouchers_for(const Manifest& manifest) const {
+  ItemVouchers all;
+  for (const ItemId& item : manifest.items) {
+    const auto found = written.find({item.save, item.name});
+    if (item.epoch != epoch || found == written.end()) continue;
+    const Written& pieces = found->second;
+    // A piece that is not reported gets the empty pair.
+    VoucherList& list = all[item] = {pieces.vouchers.pairs};
+    list.pair_of.resize(std::ranges::max(pieces.blocks) + 1, list.pairs.size());
+    list.pairs.emplace_back();
+    for (std::size_t i = 0; i < pieces.vouchers.size(); ++i)
+      list.pair_of[pieces.blocks.at(i)] = pieces.vouchers.pair_of[i];
+  }
+  return all;
 }
 
 Job job_as_run(Job job) {

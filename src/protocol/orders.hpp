@@ -10,6 +10,7 @@
 
 #include "protocol/assignment.hpp"
 #include "protocol/time_sample.hpp"
+#include "protocol/vouchers.hpp"
 #include "schedule/choose_shape.hpp"
 #include "sweep/ops.hpp"
 #include "sweep/saves.hpp"
@@ -110,7 +111,8 @@ struct EpochWork {
 struct Written {
   std::vector<std::uint32_t> blocks;
   std::vector<std::string> sums;  ///< For each of those.
-  ADHEX_FIELDS(blocks, sums)
+  VoucherList vouchers;           ///< Likewise.
+  ADHEX_FIELDS(blocks, sums, vouchers)
 };
 /// By the item's save and name.
 using WrittenItems = std::map<std::pair<std::uint32_t, std::string>, Written>;
@@ -145,6 +147,8 @@ struct Report {
 
   void merge(const Report& other);
   void drop_unsaved_items();
+  /// Of those of the manifest's items that are in `written`.
+  ItemVouchers vouchers_for(const Manifest& manifest) const;
 };
 
 /// From the leader, about once a second, to an idle node that would take over a lost node's blocks.

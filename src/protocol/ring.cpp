@@ -70,10 +70,8 @@ std::vector<const Member*> Ring::holders(const PieceId& id, std::size_t count) c
 std::uint64_t layout(const std::vector<Member>& members) {
   std::uint64_t sum = 0;
   for (const Member& member : members) {
-    for (const std::uint64_t part :
-         {key_of(member.name), key_of(member.machine), member.incarnation,
-          static_cast<std::uint64_t>(member.state), static_cast<std::uint64_t>(member.disk_fails)})
-      sum = mix(sum + part);
+    sum = mix(mix(sum + key_of(member.name)) + (member.state == Member::State::left ? 1 : 0));
+    if (member.holds_copies()) sum = mix(mix(sum + key_of(member.machine)) + member.incarnation);
   }
   return sum | 1;
 }

@@ -62,6 +62,7 @@ class Ring {
 };
 
 /// A checksum of all that decides where copies belong, and which of them count. It is never 0.
+/// It stays the same while a member that takes no copies comes and goes.
 std::uint64_t layout(const std::vector<Member>& members);
 
 }  // namespace adhex

@@ -33,6 +33,15 @@ class Zones {
     return are_together ? std::min<std::size_t>(machines.size(), 1) : machines.size();
   }
 
+  /// Of distinct machines that count for two copies or more: the place of one that makes two with
+  /// the first.
+  template <class Machines>
+  std::size_t second_of(const Machines& machines) const {
+    const auto is_apart = [&](const auto& machine) { return of(machine) != of(*machines.begin()); };
+    const auto apart = std::ranges::find_if(machines, is_apart);
+    return apart == machines.end() ? 1 : std::distance(machines.begin(), apart);
+  }
+
  private:
   std::map<std::string_view, std::string_view> by_machine_;  ///< Empty if there is only one zone.
   std::size_t up_ = 1;

@@ -390,6 +390,14 @@ void JobTable::ask_to_stop(JobId id) {
   recorder_.change({{to_record(keys::of(keys::job, id), kept_.at(id))}});
 }
 
+bool JobTable::set_lacks_result(JobId id, bool lacks) {
+  JobRecord& record = kept_.at(id);
+  if (record.lacks_result == lacks || !check_items(id)) return false;
+  record.lacks_result = lacks;
+  recorder_.change({{to_record(keys::of(keys::job, id), record)}});
+  return true;
+}
+
 void JobTable::note_archived(JobId id, const std::string& has, bool taken_up) {
   ArchiveNews& news = kept_.at(id).archive_news;
   news.has = has;

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration review_period = 10min;
 constexpr Duration settling_time = 3s;
 constexpr Duration rest_between_jobs = 100ms;
+/// So that members which never stop changing keep the cluster only slightly busy.
+constexpr Duration rest_for_a_piece = 100us;
 constexpr Duration longest_delay = 300ms;
 
 /// What a client must fetch to write the result.
@@ -32,7 +34,7 @@ std::vector<PieceId> pieces_of(const control::ResultRecord& result) {
 }  // namespace
 
 LostResults::LostResults(Host& host, ResultReader& results, control::LocalServices& services,
-                         const JobTable& job_table)
+                         JobTable& job_table)
     : host_(host), results_(results), services_(services), job_table_(job_table) {
   lifetime_.repeat(host, review_period, [this] { look_at_all_soon(); });
 }
@@ -54,13 +56,13 @@ void LostResults::look_after(JobId last) {
   const auto next =
       std::find_if(job_table_.kept().upper_bound(last), job_table_.kept().end(), has_arrays);
   if (next == job_table_.kept().end()) {
-    std::erase_if(gone_, [&](JobId id) { return !job_table_.kept().contains(id); });
     looking_ = false;
     if (look_again_) look_at_all_soon();
     return;
   }
   const Callback go_on = lifetime_.bind([this, id = next->first] {
-    host_.after(rest_between_jobs, lifetime_.bind([this, id] { look_after(id); }));
+    const Duration rest = rest_between_jobs + std::exchange(pieces_asked_, 0) * rest_for_a_piece;
+    host_.after(rest, lifetime_.bind([this, id] { look_after(id); }));
   });
   if (next->second.summary.state == JobState::done) return look(next->first, go_on);
   recall_(next->first, [go_on](bool /*is_all*/) { go_on(); });
@@ -81,16 +83,19 @@ void LostResults::look(JobId id, const Callback& done, bool has_recalled) {
           id, lifetime_.bind([=, this](bool is_all) { is_all ? look(id, done, true) : done(); }));
     }
     // A search that a silent node leaves open changes neither verdict.
-    if (status == store::Fetched::Status::found) gone_.erase(id);
-    if (status == store::Fetched::Status::lost && job_table_.kept().contains(id) &&
-        gone_.insert(id).second)
+    const bool is_lost = status == store::Fetched::Status::lost;
+    if (status != store::Fetched::Status::unreachable && job_table_.kept().contains(id) &&
+        job_table_.set_lacks_result(id, is_lost) && is_lost)
       spdlog::error("no machine has a part of the result of job {}", id);
     done();
   });
   results_.load(id, lifetime_.bind([=, this](const ResultReader::Loaded& loaded) {
     try {
       if (loaded.unreadable) fail("{}", *loaded.unreadable);
-      loaded.result ? services_.find_lost(pieces_of(*loaded.result), conclude) : done();
+      if (!loaded.result) return done();
+      std::vector<PieceId> pieces = pieces_of(*loaded.result);
+      pieces_asked_ = static_cast<int>(pieces.size());
+      services_.find_lost(std::move(pieces), conclude);
     } catch (const Failure& failure) {
       spdlog::warn("{}", failure.what());
       done();
@@ -107,7 +112,7 @@ JobSummary LostResults::correct(JobSummary summary) const {
         "none will, end it with `adhex cancel {}`",
         live->second.standing.note, summary.id);
   }
-  if (!gone_.contains(summary.id)) return summary;
+  if (!job_table_.kept().at(summary.id).lacks_result) return summary;
   summary.state = JobState::refused;
   summary.reason = "it was done, but no machine has a part of its result any more; submit it again";
   summary.loss.reset();

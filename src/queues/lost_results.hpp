@@ -1,8 +1,7 @@
-// Which finished jobs have lost every copy of an array. Nothing of it is recorded, and no piece is
-// freed because of it: the machine with the last copy may yet come back.
+// Which finished jobs have lost every copy of an array. That is recorded, since a new leader can't
+// find it out while a node is silent. No piece is freed because of it: the machine with the last
+// copy may yet come back.
 #pragma once
-
-#include <set>
 
 #include "control/local_services.hpp"
 #include "queues/job_table.hpp"
@@ -13,7 +12,7 @@ namespace adhex::queues {
 class LostResults {
  public:
   LostResults(Host& host, ResultReader& results, control::LocalServices& services,
-              const JobTable& job_table);
+              JobTable& job_table);
 
   /// For a cluster with an archive. It is called for a result of which a piece is not found, and
   /// for any other ended job that keeps arrays. Its `done` is told whether all has been brought
@@ -35,9 +34,9 @@ class LostResults {
   Host& host_;
   ResultReader& results_;
   control::LocalServices& services_;
-  const JobTable& job_table_;
+  JobTable& job_table_;
   Recall recall_;
-  std::set<JobId> gone_;
+  int pieces_asked_ = 0;  ///< By the last look.
   bool looking_ = false;  ///< Through all jobs.
   bool look_again_ = false;
   Lifetime lifetime_;

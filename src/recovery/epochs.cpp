@@ -341,6 +341,7 @@ void Epochs::receive(const NodeName& from, const control::Report& report) {
   }
   if (report.seconds) live.run.seconds = report.seconds;
   job_table_.learn(live, report.awake);
+  second_copies_.take(live.id, report.vouchers);
   std::visit(Overloaded{
                  [&](const control::NoCall&) {
                    leave_stuck_node(live);

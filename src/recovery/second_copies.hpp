@@ -1,18 +1,17 @@
 // Whether all that a job's save or result needs is on two machines. Nothing is shown as saved on
 // any other ground.
 //
-// An item is known to be if its epoch began after the last loss of a member, a disk or a copy,
-// since no write succeeds with less; or if a lookup has found it so since that loss. Inputs are
-// always looked up. A new leader knows nothing, and the time of one machine or one zone ends like a
-// loss.
+// It keeps two vouchers for each piece, from the piece's write or from a lookup, and looks up only
+// the pieces whose vouchers do not count (see holders.hpp). So a machine that is lost costs lookups
+// in step with what it held. A job's inputs begin with none, and so does all under a new leader.
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "control/local_services.hpp"
 #include "membership/member_table.hpp"
 #include "placement/live_job.hpp"
+#include "recovery/holders.hpp"
 
 namespace adhex::recovery {
 
@@ -38,8 +37,9 @@ class SecondCopies {
 
   /// Call it with every change of the members.
   void members_changed();
-  /// Any piece may have lost a copy.
-  void note_loss();
+  void receive(const control::CopyReport& report) { holders_.receive(report); }
+  /// From the job's driver.
+  void take(JobId id, const ItemVouchers& vouchers);
   void begin_epoch(const placement::LiveJob& live);
   void keep_only(const placement::LiveJobs& live_jobs);
 
@@ -66,27 +66,35 @@ class SecondCopies {
     control::Backoff again{100ms, 2s};
     std::optional<Duration> in_vain_since;
     std::optional<Lack> lack;
-
-    /// The answers that are on their way may be out of date.
-    void restart();
+  };
+  struct Item {
+    VoucherList vouchers;
+    std::uint64_t saved_under = 0;  ///< The Holders::version() under which they all last counted.
   };
   struct Known {
-    std::optional<Epoch> first_epoch;  ///< That began since the last loss.
-    std::set<ItemId> found;            ///< An input is an item of job 0.
+    std::map<ItemId, Item> items;  ///< An input is an item of job 0.
     Search search;
   };
-  /// An input has no manifest.
-  using Unknown = std::vector<std::pair<const Manifest*, ItemId>>;
-  void look_up(const placement::LiveJob& live, const Unknown& unknown);
-  void conclude(Known& known, const std::vector<ItemId>& items, bool thorough, std::size_t fewest,
-                bool lost);
+  /// An item, or an input.
+  struct Needed {
+    ItemId id;
+    const Manifest* manifest = nullptr;
+    const std::vector<Hash>* contents = nullptr;
+  };
+  /// The places of the pieces that a lookup asks about, in its order.
+  using Asked = std::vector<std::pair<ItemId, std::vector<std::uint32_t>>>;
+
+  bool is_saved(Item& item) const;
+  void look_up(const placement::LiveJob& live, const std::vector<Needed>& unknown);
+  /// Returns whether every piece that was asked about, and is still needed, has two copies.
+  bool enter(Known& known, const Asked& asked, const VoucherList& found) const;
+  void note_lack(Search& search, bool of_input, bool has_none, bool lost) const;
 
   Host& host_;
   control::LocalServices& services_;
   const membership::MemberTable& members_;
   std::function<void(JobId)> looked_;
-  std::vector<std::pair<NodeName, std::uint64_t>> holders_;  ///< Sorted, with their incarnations.
-  bool has_two_zones_ = false;
+  Holders holders_;
   std::map<JobId, Known> jobs_;
 };
 

@@ -12,6 +12,14 @@ constexpr std::size_t most_ids_asked = 64;
 constexpr int most_open_calls = 4;
 constexpr std::size_t most_misses_remembered = 4096;
 
+/// The distinct machines that have a piece.
+struct Holding {
+  std::vector<std::string> machines;
+  std::vector<Voucher> vouchers;  ///< For each of those.
+
+  bool has(const std::string& machine) const { return std::ranges::count(machines, machine) > 0; }
+};
+
 struct Lookup {
   Peers& peers;
   const Ring& ring;
@@ -21,13 +29,18 @@ struct Lookup {
   /// time. Another node asks all at once, since its paths to them may be cold.
   bool by_leader = true;
   /// The pieces that still lack copies, with the machines that have one.
-  std::map<PieceId, std::set<std::string>> lacking;
+  std::map<PieceId, Holding> lacking;
+  std::map<PieceId, VoucherPair> found;  ///< Those with two copies, if two are needed.
 
-  void count(const PieceId& id, const std::string& machine) {
+  void count(const PieceId& id, const std::string& machine, const Voucher& voucher) {
     const auto piece = lacking.find(id);
-    if (piece == lacking.end()) return;
-    piece->second.insert(machine);
-    if (ring.zones().count_copies(piece->second) >= needed) lacking.erase(piece);
+    if (piece == lacking.end() || piece->second.has(machine)) return;
+    auto& [machines, vouchers] = piece->second;
+    machines.push_back(machine);
+    vouchers.push_back(voucher);
+    if (ring.zones().count_copies(machines) < needed) return;
+    if (needed > 1) found[id] = {vouchers.front(), vouchers[ring.zones().second_of(machines)]};
+    lacking.erase(piece);
   }
 };
 
@@ -40,7 +53,8 @@ class Round : public std::enable_shared_from_this<Round> {
 
   void begin(const std::map<const Member*, Ids>& questions) {
     for (const auto& [member, ids] : questions)
-      unbegun_.push_back(std::make_shared<List>(List{member->name, member->machine, ids}));
+      unbegun_.push_back(
+          std::make_shared<List>(List{member->name, member->machine, member->incarnation, ids}));
     go_on();
   }
 
@@ -48,6 +62,7 @@ class Round : public std::enable_shared_from_this<Round> {
   struct List {
     NodeName node;
     std::string machine;
+    std::uint64_t incarnation;
     Ids ids;
     std::size_t asked = 0;
   };
@@ -57,8 +72,7 @@ class Round : public std::enable_shared_from_this<Round> {
     while (list->asked < list->ids->size() && ids.size() < most_ids_asked) {
       const PieceId& id = (*list->ids)[list->asked++];
       const auto piece = lookup_->lacking.find(id);
-      if (piece != lookup_->lacking.end() && !piece->second.contains(list->machine))
-        ids.push_back(id);
+      if (piece != lookup_->lacking.end() && !piece->second.has(list->machine)) ids.push_back(id);
     }
     if (ids.empty()) return;
     ++unanswered_;
@@ -73,7 +87,8 @@ class Round : public std::enable_shared_from_this<Round> {
   void take(const std::shared_ptr<List>& list, const std::optional<Ask::Reply>& reply) {
     --unanswered_;
     if (reply && reply->counts) {
-      for (const PieceId& id : reply->held) lookup_->count(id, list->machine);
+      for (const PieceId& id : reply->held)
+        lookup_->count(id, list->machine, {list->incarnation, reply->lapses});
       ask(list);
     } else {
       list->asked = list->ids->size();
@@ -99,7 +114,7 @@ class Round : public std::enable_shared_from_this<Round> {
 template <class Whom>
 void ask_holders(const std::shared_ptr<Lookup>& lookup, Whom whom, Callback done) {
   std::map<const Member*, std::vector<PieceId>> lists;
-  for (const auto& [id, machines] : lookup->lacking) {
+  for (const auto& [id, holding] : lookup->lacking) {
     for (const Member* member : whom(id)) lists[member].push_back(id);
   }
   std::map<const Member*, Round::Ids> questions;
@@ -110,7 +125,7 @@ void ask_holders(const std::shared_ptr<Lookup>& lookup, Whom whom, Callback done
 
 void ask_everyone(const std::shared_ptr<Lookup>& lookup, Callback done) {
   const auto ids = std::make_shared<std::vector<PieceId>>();
-  for (const auto& [id, machines] : lookup->lacking) ids->push_back(id);
+  for (const auto& [id, holding] : lookup->lacking) ids->push_back(id);
   std::map<const Member*, Round::Ids> questions;
   for (const Member& member : lookup->ring.view().members) {
     const bool counts = member.holds_copies() || member.state == Member::State::draining;
@@ -146,8 +161,8 @@ void search_in_turn(Finder& finder, const std::shared_ptr<Lookup>& call,
 /// Tells the machines that have the only copies.
 void hurry_second_copies(const Lookup& lookup) {
   std::map<std::string, std::vector<PieceId>> lists;
-  for (const auto& [id, machines] : lookup.lacking) {
-    for (const std::string& machine : machines) lists[machine].push_back(id);
+  for (const auto& [id, holding] : lookup.lacking) {
+    for (const std::string& machine : holding.machines) lists[machine].push_back(id);
   }
   const View& view = lookup.ring.view();
   for (const Member& member : view.members) {
@@ -160,8 +175,8 @@ void hurry_second_copies(const Lookup& lookup) {
 
 std::size_t fewest_copies(const Lookup& lookup) {
   std::size_t fewest = lookup.needed;
-  for (const auto& [id, machines] : lookup.lacking)
-    fewest = std::min(fewest, lookup.ring.zones().count_copies(machines));
+  for (const auto& [id, holding] : lookup.lacking)
+    fewest = std::min(fewest, lookup.ring.zones().count_copies(holding.machines));
   return fewest;
 }
 
@@ -173,6 +188,7 @@ void count_everywhere(const std::shared_ptr<Lookup>& all,
   while (!all->lacking.empty() && few->lacking.size() < most_ids_asked)
     few->lacking.insert(all->lacking.extract(all->lacking.begin()));
   ask_everyone(few, [=] {
+    all->found.merge(few->found);
     if (few->lacking.empty()) return count_everywhere(all, done);
     const std::size_t fewest = fewest_copies(*few);
     all->lacking.merge(few->lacking);
@@ -231,7 +247,7 @@ void find_lost_pieces(Peers& peers, const Ring& ring, Finder& finder,
 }
 
 void count_fewest_copies(Peers& peers, const Ring& ring, const std::vector<PieceId>& pieces,
-                         bool thorough, std::function<void(std::size_t)> done) {
+                         bool thorough, std::function<void(const Counted&)> done) {
   const auto lookup = std::make_shared<Lookup>(Lookup{peers, ring, 2});
   for (const PieceId& id : pieces) lookup->lacking[id];
   const auto near = [&](const PieceId& id) {
@@ -239,8 +255,13 @@ void count_fewest_copies(Peers& peers, const Ring& ring, const std::vector<Piece
     std::erase_if(members, [&](const Member* member) { return peers.is_silent(member->name); });
     return members;
   };
-  ask_holders(lookup, near, [=, done = std::move(done)] {
-    thorough ? count_everywhere(lookup, done) : done(fewest_copies(*lookup));
+  const auto conclude = [lookup, pieces, done = std::move(done)](std::size_t fewest) {
+    Counted counted{fewest};
+    for (const PieceId& id : pieces) counted.vouchers.push_back(lookup->found[id]);
+    done(counted);
+  };
+  ask_holders(lookup, near, [=] {
+    thorough ? count_everywhere(lookup, conclude) : conclude(fewest_copies(*lookup));
   });
 }
 

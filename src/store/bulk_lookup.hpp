@@ -37,6 +37,6 @@ void find_lost_pieces(Peers& peers, const Ring& ring, Finder& finder,
 
 /// See NodeStore::count_copies().
 void count_fewest_copies(Peers& peers, const Ring& ring, const std::vector<PieceId>& pieces,
-                         bool thorough, std::function<void(std::size_t fewest)> done);
+                         bool thorough, std::function<void(const Counted&)> done);
 
 }  // namespace adhex::store

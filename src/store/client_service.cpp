@@ -61,19 +61,23 @@ void ClientService::handle(const User& user, const PutInput& request, const Host
     bad_input("an input's piece may have at most {} bytes, not {}: use more blocks",
               largest_input_piece, request.bytes.size());
   }
-  const auto stored = [reply](const std::optional<PutError>& error) {
-    reply(encode(error ? PutInput::Reply{Status::delayed, error->reason}
-                       : PutInput::Reply{Status::stored}));
+  const auto stored = [reply](const Put& put) {
+    reply(encode(put.error ? PutInput::Reply{Status::delayed, put.error->reason}
+                           : PutInput::Reply{Status::stored}));
   };
-  const auto hashed = [=, this](const Hash& content) {
+  const auto hashed = [=, this](const std::pair<Hash, Hash>& hashes) {
+    const auto& [sum, content] = hashes;
     if (content != request.content) {
       return reply(encode(PutInput::Reply{Status::mismatch, "an input does not match its hash"}));
     }
-    store_.put(input_piece(user.owner(), content), request.bytes, Worth::precious, stored);
+    store_.put(input_piece(user.owner(), content), request.bytes, sum, Worth::precious, stored);
   };
-  process(
-      host_, request.bytes.size(), [bytes = request.bytes] { return content_hash(bytes); },
-      lifetime_.bind(hashed));
+  // The checksum comes first, so that no moment lies between the two at which a flip would pass.
+  const auto hash = [bytes = request.bytes] {
+    const Hash sum = checksum(bytes.view());
+    return std::pair(sum, content_hash(bytes));
+  };
+  process(host_, request.bytes.size(), hash, lifetime_.bind(hashed));
 }
 
 void ClientService::handle(const User& user, const PutInputs& request, const Host::Reply& reply) {

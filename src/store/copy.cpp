@@ -103,6 +103,16 @@ std::optional<Bytes> label_in(const Bytes& file) {
   return checksum(encoded.view()).low == tail.label_sum ? std::optional(encoded) : std::nullopt;
 }
 
+/// Nothing unless the chunks and their `encoded` label are a sound copy of the piece.
+std::optional<Copy> labelled_copy(const PieceId& id, const Bytes& encoded,
+                                  std::vector<Bytes> chunks) {
+  if (decode<LabelVersion>(encoded).version != format_version) return std::nullopt;
+  const auto label = decode<Label>(encoded);
+  const Copy copy{label.worth, label.sum, std::move(chunks)};
+  if (label.id != id || !copy.is_sound_copy_of(id)) return std::nullopt;
+  return copy;
+}
+
 }  // namespace
 
 std::size_t Copy::size() const {
@@ -171,20 +181,22 @@ std::optional<FileName> FileName::parse(std::string_view text) {
 
 std::vector<Bytes> to_file(const PieceId& id, const Copy& copy) {
   const Bytes label = encode(Label{.id = id, .worth = copy.worth, .sum = copy.sum});
-  const Tail tail{label.size(), checksum(label.view()).low};
+  const Bytes tail = Bytes::adopt(std::vector{Tail{label.size(), checksum(label.view()).low}});
   std::vector<Bytes> parts = copy.chunks;
-  parts.insert(parts.end(), {label, Bytes::adopt(std::vector{tail})});
+  parts.push_back(Bytes::copy(std::string(label.view()).append(tail.view())));
   return parts;
 }
 
+bool is_sound_file(const PieceId& id, std::span<const Bytes> parts) {
+  const std::optional<Bytes> label = label_in(parts.back());
+  return label && labelled_copy(id, *label, {parts.begin(), parts.end() - 1});
+}
+
 std::optional<Copy> from_file(const PieceId& id, const Bytes& file) {
-  const std::optional<Bytes> encoded = label_in(file);
-  if (!encoded || decode<LabelVersion>(*encoded).version != format_version) return std::nullopt;
-  const auto label = decode<Label>(*encoded);
-  const std::size_t size = file.size() - sizeof(Tail) - encoded->size();
-  const Copy copy{label.worth, label.sum, cut_into_chunks(file.slice(0, size))};
-  if (label.id != id || !copy.is_sound_copy_of(id)) return std::nullopt;
-  return copy;
+  const std::optional<Bytes> label = label_in(file);
+  if (!label) return std::nullopt;
+  const std::size_t size = file.size() - sizeof(Tail) - label->size();
+  return labelled_copy(id, *label, cut_into_chunks(file.slice(0, size)));
 }
 
 std::optional<std::uint32_t> newer_format_of(const Bytes& file) {

@@ -1,10 +1,11 @@
 // A copy of a piece, in memory and as a file. The format is in docs/operating.md.
 //
 // The checksum is taken once, from the bytes that were put, and travels with every copy. It is
-// checked after every read and every transfer, so damage is never passed on.
+// checked after every read, write and download, so damage is never passed on or counted as a copy.
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,6 +49,8 @@ struct FileName {
 };
 
 std::vector<Bytes> to_file(const PieceId& id, const Copy& copy);
+/// Whether these parts, which to_file() gave, would still make a sound copy. It reads them all.
+bool is_sound_file(const PieceId& id, std::span<const Bytes> parts);
 /// Nothing unless `file` is a sound copy of the piece.
 std::optional<Copy> from_file(const PieceId& id, const Bytes& file);
 /// Nothing unless a later release has written the file.

@@ -232,7 +232,7 @@ void LocalCopies::write(const PieceId& id, const Copy& copy, Stored done) {
     if (error) {
       // The file may be there all the same, and nothing would ever free it.
       if (listed_ && name.life == life_.id && find(id) == nullptr) host_.disk().remove(name.text());
-      return done("its disk failed: " + *error);
+      return done(error == Disk::parts_changed ? *error : "its disk failed: " + *error);
     }
     add(name, size);
     if (Entry* entry = find(id); entry != nullptr && in_doubt) {
@@ -242,7 +242,8 @@ void LocalCopies::write(const PieceId& id, const Copy& copy, Stored done) {
     }
     done(std::nullopt);
   };
-  host_.disk().write(name.text(), to_file(id, copy), lifetime_.bind(synced));
+  host_.disk().write_checked(name.text(), to_file(id, copy), std::bind_front(is_sound_file, id),
+                             lifetime_.bind(synced));
 }
 
 bool LocalCopies::is_lasting(std::string_view error) {

@@ -36,7 +36,8 @@ class LocalCopies {
     std::uint64_t life = 0;  ///< In its file's name.
     Health health = Health::sound;
     Duration missing_since{};
-    bool has_third = false;  ///< As last heard. It only picks the pieces that may make room.
+    bool has_third = false;      ///< As last heard. It only picks the pieces that may make room.
+    std::uint64_t surveyed = 0;  ///< See Survey::mark_of().
 
     bool sound() const { return health == Health::sound; }
     bool gone() const { return health == Health::gone; }

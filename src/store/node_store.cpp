@@ -99,7 +99,8 @@ void NodeStore::Parts::receive(const NodeName& from, const Request& request,
 
 void NodeStore::Parts::serve(const NodeName& /*from*/, const Ask& ask,
                              const Peers::Respond& respond) {
-  holder.answer(ask, [this, respond](Ask::Reply reply) {
+  holder.answer(ask, [this, respond, lapses = repair.lapses()](Ask::Reply reply) {
+    reply.lapses = lapses;
     reply.view = {ring.view().term, ring.view().version};
     respond(std::move(reply));
   });
@@ -132,7 +133,8 @@ void NodeStore::Parts::serve(const NodeName& from, const Offer& offer,
       return respond(Offer::Reply{error, had, true, true});
     // A disk that has bytes left may be out of inodes, or over a quota.
     const bool full = error && (error->ends_with(Disk::is_full) || local.refusal(size, worth));
-    respond(Offer::Reply{error, had, full, full && size >= local.room_without_pieces(worth)});
+    respond(Offer::Reply{error, had, full, full && size >= local.room_without_pieces(worth),
+                         repair.lapses()});
   });
 }
 
@@ -151,7 +153,7 @@ void NodeStore::Parts::replicate(const PieceId& id, const Copy& copy, const PutD
     const std::optional<std::string>& error = result.error;
     if (!error && needed < copies_needed(ring.view())) return replicate(id, copy, done);
     if (!error && copy.worth == Worth::precious) top_up(id, result.holders.front().name);
-    done(error_of(result));
+    done({error_of(result), result.vouchers});
   });
 }
 
@@ -163,6 +165,7 @@ void NodeStore::Parts::top_up(const PieceId& id, const NodeName& holder) {
 
 void NodeStore::Parts::replace_damaged(const PieceId& id) {
   ++damaged;
+  repair.note_damage();
   mender.mend(id);
 }
 
@@ -170,7 +173,8 @@ void NodeStore::Parts::replace_damaged(const PieceId& id) {
 void NodeStore::Parts::obtain(const PieceId& id, const std::function<void(bool)>& done) {
   const auto taken = [this, id, done](const std::optional<std::string>& error) {
     if (!error) return done(true);
-    count_fewest_copies(peers, ring, {id}, true, [done](std::size_t copies) { done(copies >= 2); });
+    count_fewest_copies(peers, ring, {id}, true,
+                        [done](const Counted& copies) { done(copies.fewest >= 2); });
   };
   finder.find(id, [=, this](Fetched::Status status, const Copy& copy) {
     if (status != Fetched::Status::found) return done(status == Fetched::Status::lost);
@@ -188,9 +192,10 @@ void NodeStore::put(const PieceId& id, Bytes bytes, const Hash& sum, Worth worth
   parts_->replicate(id, Copy::of(bytes, sum, worth), done);
 }
 
-void NodeStore::put(const PieceId& id, const Bytes& bytes, Worth worth, PutDone done) {
+void NodeStore::put(const PieceId& id, const Bytes& bytes, Worth worth,
+                    std::function<void(std::optional<PutError>)> done) {
   take_checksum(parts_->host, bytes, parts_->lifetime.bind([=, this](const Hash& sum) {
-    put(id, bytes, sum, worth, done);
+    put(id, bytes, sum, worth, [done](const Put& put) { done(put.error); });
   }));
 }
 
@@ -221,7 +226,7 @@ void NodeStore::find_lost(std::vector<PieceId> pieces, std::function<void(Fetche
 }
 
 void NodeStore::count_copies(std::vector<PieceId> pieces, bool thorough,
-                             std::function<void(std::size_t)> done) {
+                             std::function<void(const Counted&)> done) {
   parts_->later([this, pieces = std::move(pieces), thorough, done = std::move(done)] {
     count_fewest_copies(parts_->peers, parts_->ring, pieces, thorough, done);
   });

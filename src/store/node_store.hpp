@@ -45,7 +45,8 @@ class NodeStore final : public Pieces {
 
   void put(const PieceId& id, Bytes bytes, const Hash& sum, Worth worth, PutDone done) override;
   /// The same, for bytes that have not been summed.
-  void put(const PieceId& id, const Bytes& bytes, Worth worth, PutDone done);
+  void put(const PieceId& id, const Bytes& bytes, Worth worth,
+           std::function<void(std::optional<PutError>)> done);
   void get(const PieceId& id, std::function<void(Fetched)> done) override;
 
   /// Finds which of `owner`'s inputs lack sound copies on two machines, or can't be shown to have
@@ -58,11 +59,10 @@ class NodeStore final : public Pieces {
   /// where they belong.
   void find_lost(std::vector<PieceId> pieces, std::function<void(Fetched::Status)> done);
 
-  /// Gives 2 if sound disks of two machines list each of these. Otherwise it gives the machines of
-  /// one that lacks copies, 0 or 1. Only if `thorough` does it ask every member, and have the lack
-  /// made up for at once.
+  /// Finds whether sound disks of two machines list each of these. Only if `thorough` does it ask
+  /// every member, and have the lack made up for at once.
   void count_copies(std::vector<PieceId> pieces, bool thorough,
-                    std::function<void(std::size_t fewest)> done);
+                    std::function<void(const Counted&)> done);
 
   /// Takes the disk to have room for no more than `bytes` of pieces.
   void limit_to(std::uint64_t bytes);

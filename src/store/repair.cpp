@@ -53,8 +53,13 @@ void Repair::follow_ring() {
   leaves_one_machine_ =
       draining() && fewest_machines(view, made_with_one_machine_) < copies_needed(view);
   const std::uint64_t now = layout(view.members);
+  if (now != lapses_.layout) lapses_ = {lapses_.count, lapses_.count, now};
   const bool spares_the_same = std::exchange(spared_, ring_.spared()) == ring_.spared();
-  if (spares_the_same &&
+  // The layout leaves out what becomes of a member that takes no copies.
+  const Role role = draining()                    ? Role::draining
+                    : ring_.answers(host_.name()) ? Role::up
+                                                  : Role::away;
+  if (std::exchange(role_, role) == role && spares_the_same &&
       std::tie(now, view.single_machine, view.life) == std::tie(layout_, single_machine_, life_))
     return;
   if (view.life != life_) {
@@ -90,7 +95,13 @@ bool Repair::is_current() const { return checkpoints_.is_current() && precious_.
 Shortfall Repair::shortfall() const {
   return {.layout = is_current() ? layout_ : 0,
           .pieces = lack_second_.size() + lack_third_.size(),
-          .without_room = without_room_.ids.size()};
+          .without_room = without_room_.ids.size(),
+          .lapses = lapses_};
+}
+
+void Repair::drop(const PieceId& id) {
+  ++lapses_.count;
+  local_.remove(id);
 }
 
 void Repair::survey_within(Duration delay) {
@@ -296,7 +307,7 @@ void Repair::offer(const PieceId& id, Need need, const Done& done) {
         host_.after(rescue_again_after, lifetime_.bind([this, id] { rescue_again(id); }));
     }
     // A drain does not wait for a third copy that no disk has room for.
-    if (leaving && (!result.error || (draining() && has_second && has_all))) local_.remove(id);
+    if (leaving && (!result.error || (draining() && has_second && has_all))) drop(id);
     done(result.moved || surplus);
   };
   Offer offer{id, entry.worth, entry.size, surplus || hands_on, host_.now() - entry.wanted_at};

@@ -39,6 +39,10 @@ class Repair {
   /// The piece is no longer held here.
   void forget(const PieceId& id);
 
+  /// A copy was found damaged, unreadable or missing.
+  void note_damage() { lapses_.unsafe = ++lapses_.count; }
+  std::uint64_t lapses() const { return lapses_.count; }
+
   Shortfall shortfall() const;
   /// Whether all that it holds has had two copies at some time since the node started.
   bool has_seen_second_copies() const { return has_seen_second_copies_; }
@@ -66,6 +70,7 @@ class Repair {
     third_copy,
     tidying,
   };
+  enum class Role : std::uint8_t { away, up, draining };
   struct Queue {
     std::set<PieceId> ids;
     PieceId last;  ///< That was taken. It goes on from there, so none waits for ever.
@@ -81,6 +86,8 @@ class Repair {
   void survey_within(Duration delay);
   void judge(const Survey& survey, const PieceId& id, const Survey::Tally& tally);
   void end_batch();
+  /// Of a copy that two other machines have just confirmed.
+  void drop(const PieceId& id);
   void note_lack(const PieceId& id, Need need);
   bool is_queued(const PieceId& id) const;
   void enqueue(const PieceId& id, Need need);
@@ -121,6 +128,8 @@ class Repair {
   bool has_recounted_ = false;  ///< Since the notice, and after the last write.
   std::optional<std::size_t> spared_;
   std::uint64_t layout_ = 0;
+  Role role_ = Role::away;
+  Lapses lapses_;
   bool single_machine_ = false;
   ClusterLife life_;
   std::uint64_t changes_ = 0;  ///< Of the layout.

@@ -93,7 +93,7 @@ void Repair::give_up(const PieceId& id, const Done& done) {
     --giving_up_;
     LocalCopies::Entry* now = local_.find(id);
     if (now != nullptr && std::exchange(now->leaving, false) && !result.error) {
-      local_.remove(id);
+      drop(id);
       tell_of_third(id, result.holders, false);
     }
     done(!result.error);

@@ -38,12 +38,14 @@ struct Replicator::Attempt {
   /// Those with an unanswered offer that are counted on, and their machines.
   std::map<NodeName, std::string> awaited;
   std::map<NodeName, TransferTimer::Transfer> transfers;
-  std::set<NodeName> last_resorts;  ///< Known to be slow, so only a defect has another asked.
-  std::vector<Member> confirmed;    ///< As they were when they got the offer.
+  std::set<NodeName> last_resorts;       ///< Known to be slow, so only a defect has another asked.
+  std::vector<Member> confirmed;         ///< As they were when they got the offer.
+  std::map<NodeName, Voucher> vouchers;  ///< Theirs.
   std::vector<std::string> refusals;
   std::vector<NodeName> silent;
   std::size_t defects = 0;     ///< Refusals by members that were known to have one.
   std::size_t lacks_room = 0;  ///< Refusals by members whose disks are full or fail.
+  std::size_t unsound = 0;     ///< Refusals since the bytes failed their checksum.
   std::vector<NodeName> full_of_pieces;
   std::set<NodeName> further;  ///< These are asked however many disks were full.
   bool moved = false;
@@ -96,8 +98,11 @@ void Replicator::advance(const std::shared_ptr<Attempt>& attempt) {
     attempt->silent.push_back(member->name);
     attempt->refusals.push_back(fmt::format("{}: it does not answer", member->name));
   }
-  if (copies >= attempt->copies)
-    return finish(*attempt, {std::nullopt, attempt->confirmed, attempt->moved});
+  if (copies >= attempt->copies) {
+    return finish(*attempt, {.holders = attempt->confirmed,
+                             .moved = attempt->moved,
+                             .vouchers = vouchers_of(*attempt)});
+  }
   if (attempt->confirmed.size() < attempt->machines.size()) return;
   if (copies < copies_needed(ring_.view()) && std::exchange(attempt->offer.spare, false)) {
     for (const NodeName& name : std::exchange(attempt->full_of_pieces, {}))
@@ -124,6 +129,12 @@ bool Replicator::is_cut_off(const Attempt& attempt) const {
     return ring_.answers(name) && name != host_.name() && host_.absence(name) != Absence::dead;
   };
   return std::ranges::count_if(attempt.silent, is_up) > 1;
+}
+
+VoucherPair Replicator::vouchers_of(const Attempt& attempt) const {
+  if (attempt.confirmed.size() < 2) return {};
+  const Member& second = attempt.confirmed[ring_.zones().second_of(attempt.machines_confirmed())];
+  return {attempt.vouchers.at(attempt.confirmed.front().name), attempt.vouchers.at(second.name)};
 }
 
 void Replicator::finish(Attempt& attempt, const Result& result) {
@@ -171,6 +182,7 @@ void Replicator::recount(Attempt& attempt) const {
 const Member* Replicator::next_candidate(const Attempt& attempt,
                                          const std::vector<std::string_view>& counted_on) const {
   if (attempt.silent.size() >= most_refusals) return nullptr;  // Then this node is cut off.
+  if (attempt.unsound >= 2) return nullptr;  // Then it is this node's bytes that have changed.
   const Zones& zones = ring_.zones();
   std::set<std::string_view> zones_used;
   for (const std::string_view machine : counted_on) zones_used.insert(zones.of(machine));
@@ -259,10 +271,12 @@ void Replicator::make_offer(const std::shared_ptr<Attempt>& attempt, const Membe
     }
     if (stored) {
       attempt->confirmed.push_back(member);
+      attempt->vouchers[member.name] = {member.incarnation, reply->lapses};
       attempt->moved = attempt->moved || !reply->had;
     } else {
       if (!reply) attempt->silent.push_back(member.name);
       if (reply && LocalCopies::is_lasting(*reply->error)) attempt->name_is_barred = true;
+      if (reply && reply->error == Disk::parts_changed) ++attempt->unsound;
       if (member.defect == Defect::Kind::disk && ++attempt->defects == most_refusals)
         look_further(*attempt);
       if (member.disk_fails || (reply && reply->full)) ++attempt->lacks_room;

@@ -34,6 +34,7 @@ class Replicator {
     bool may_make_room = false;  ///< Enough of the full disks would have room without pieces.
     bool is_cut_off = false;     ///< This and the next are as in a PutError.
     bool name_is_barred = false;
+    VoucherPair vouchers{};  ///< Of two `holders`, unless it failed or needed only one.
   };
   using Done = std::function<void(const Result&)>;
   /// Which member is asked first: this node, or the one that the piece prefers.
@@ -49,6 +50,7 @@ class Replicator {
  private:
   struct Attempt;
   void advance(const std::shared_ptr<Attempt>& attempt);
+  VoucherPair vouchers_of(const Attempt& attempt) const;
   void finish(Attempt& attempt, const Result& result);
   void look_further(Attempt& attempt);
   void ask_for_room(const Attempt& attempt);

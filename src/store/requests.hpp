@@ -26,9 +26,10 @@ struct Ask {
   struct Reply {
     std::vector<PieceId> held;
     std::pair<std::uint64_t, std::uint64_t> view;  ///< The term and version of my view.
-    bool unsure = false;  ///< I may have others of them, but can't tell now.
-    bool counts = true;   ///< If not, my disk fails: try it, but take it for no copy.
-    ADHEX_FIELDS(held, view, unsure, counts)
+    bool unsure = false;       ///< I may have others of them, but can't tell now.
+    bool counts = true;        ///< If not, my disk fails: try it, but take it for no copy.
+    std::uint64_t lapses = 0;  ///< For a Voucher.
+    ADHEX_FIELDS(held, view, unsure, counts, lapses)
   };
 };
 
@@ -51,10 +52,11 @@ struct Offer {
   ADHEX_FIELDS(id, worth, size, check, idle, enclosed, sum, life, alone, in_all, spare)
   struct Reply {
     std::optional<std::string> error;
-    bool had = false;    ///< I held it already.
-    bool full = false;   ///< I have no room for it, or its file is barred for good.
-    bool taken = false;  ///< Nor would I without any of my pieces.
-    ADHEX_FIELDS(error, had, full, taken)
+    bool had = false;          ///< I held it already.
+    bool full = false;         ///< I have no room for it, or its file is barred for good.
+    bool taken = false;        ///< Nor would I without any of my pieces.
+    std::uint64_t lapses = 0;  ///< For a Voucher.
+    ADHEX_FIELDS(error, had, full, taken, lapses)
   };
 };
 

@@ -8,6 +8,16 @@
 
 namespace adhex::store {
 
+/// Counts the times that a node has ceased to have a copy that is no garbage. Each may make its
+/// earlier vouchers untrue.
+struct Lapses {
+  std::uint64_t count = 0;
+  /// All after so many were copies that it gave up under `layout`, once two others had confirmed.
+  std::uint64_t unsafe = 0;
+  std::uint64_t layout = 0;
+  ADHEX_FIELDS(count, unsafe, layout)
+};
+
 struct Shortfall {
   /// The layout() under which it has looked at all its pieces; 0 while it is looking.
   std::uint64_t layout = 0;
@@ -18,7 +28,8 @@ struct Shortfall {
   std::uint64_t without_room = 0;
   /// How often this process has found a copy damaged, unreadable or missing.
   std::uint64_t damaged = 0;
-  ADHEX_FIELDS(layout, pieces, stuck_file, without_room, damaged)
+  Lapses lapses;
+  ADHEX_FIELDS(layout, pieces, stuck_file, without_room, damaged, lapses)
 };
 
 }  // namespace adhex::store

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/piece.hpp"
+#include "protocol/vouchers.hpp"
 
 namespace adhex::store {
 
@@ -35,15 +35,25 @@ struct PutError {
   Kind kind = Kind::other;
   std::string reason;  ///< In words for the user.
 };
-using PutDone = std::function<void(std::optional<PutError>)>;
+struct Put {
+  std::optional<PutError> error;
+  VoucherPair vouchers{};
+};
+using PutDone = std::function<void(const Put&)>;
+
+/// What a lookup has found of some pieces.
+struct Counted {
+  std::size_t fewest = 0;  ///< 2 if all are on two machines, or else the copies of one that is not.
+  VoucherList vouchers;    ///< For each piece. The pair is empty unless two were found.
+};
 
 class Pieces {
  public:
   virtual ~Pieces() = default;
 
-  /// `done` gets nothing once the piece is synced on two machines (on one, in a cluster that has
-  /// never had two). If that can't be done in a few seconds, it gets an error instead, and
-  /// the caller may try again. `sum` is the checksum() of `bytes`.
+  /// `done` gets no error once the piece is synced on two machines (on one, in a cluster that has
+  /// never had two). If that can't be done in a few seconds, it gets one, and the caller may try
+  /// again. `sum` is the checksum() of `bytes`.
   virtual void put(const PieceId& id, Bytes bytes, const Hash& sum, Worth worth, PutDone done) = 0;
 
   /// Finds a copy that passes its checksum. It never waits long for a silent node.

@@ -4,6 +4,7 @@ namespace adhex::store {
 namespace {
 
 constexpr std::size_t batch_size = 512;
+constexpr std::size_t most_passed_at_once = 2048;
 
 }  // namespace
 
@@ -11,9 +12,11 @@ constexpr std::size_t batch_size = 512;
 void Survey::restart() {
   current_ = false;
   unanswering_.clear();
+  lapses_.clear();
   lap_.begin();
   if (!std::exchange(busy_, true)) return go_on();
   if (!batch_) return;
+  batch_->is_outdated = true;
   std::erase_if(batch_->awaited, [this](const NodeName& node) {
     const Member* member = ring_.find(node);
     return member == nullptr || !member->holds_copies();
@@ -29,6 +32,16 @@ void Survey::repeat() {
   go_on();
 }
 
+std::uint64_t Survey::mark_of(const Tally& tally, const LapseCounts& lapses) {
+  std::uint64_t mark = 0;
+  for (const auto& [node, incarnation] : tally.asked) {
+    const auto heard = lapses.find(node);
+    if (heard == lapses.end()) return 0;
+    mark = mix(mix(mark + checksum(node).low + incarnation) + heard->second) | 1;
+  }
+  return mark;
+}
+
 void Survey::go_on() {
   host_.after({}, lifetime_.bind([this] { local_.when_listed([this] { ask_next(); }); }));
 }
@@ -41,14 +54,19 @@ void Survey::ask_next() {
   }
   batch_ = std::make_shared<Batch>();
   std::map<NodeName, std::vector<PieceId>> questions;
+  std::size_t passed = 0;
   lap_.walk([&](const PieceId& id, const LocalCopies::Entry& entry) {
     if (entry.worth != worth_) return true;
-    Tally& tally = batch_->pieces[id];
+    Tally tally;
     for (const Member* member : ring_.holders(id, copies_wanted(worth_))) {
       ++tally.wanted;
       tally.belongs_here = tally.belongs_here || member->name == host_.name();
-      questions[member->name].push_back(id);
+      tally.asked.emplace_back(member->name, member->incarnation);
     }
+    if (entry.surveyed != 0 && entry.surveyed == mark_of(tally, lapses_))
+      return ++passed < most_passed_at_once;
+    for (const auto& [node, incarnation] : tally.asked) questions[node].push_back(id);
+    batch_->pieces[id] = std::move(tally);
     return batch_->pieces.size() < batch_size;
   });
   for (auto& [node, ids] : questions) ask(node, std::move(ids));
@@ -65,6 +83,7 @@ void Survey::ask(const NodeName& node, std::vector<PieceId> ids) {
                 if (asked.expired() || batch_->awaited.erase(node) == 0) return;
                 if (!reply) unanswering_.insert(node);
                 if (reply && reply->counts) {
+                  batch_->lapses[node] = reply->lapses;
                   for (const PieceId& id : reply->held) {
                     Tally& tally = batch_->pieces[id];
                     tally.held.push_back(machine);
@@ -76,10 +95,21 @@ void Survey::ask(const NodeName& node, std::vector<PieceId> ids) {
 }
 
 void Survey::conclude() {
-  const std::map<PieceId, Tally> pieces = std::move(std::exchange(batch_, {})->pieces);
-  for (const auto& [id, tally] : pieces) events_.counted(id, tally);
+  const std::shared_ptr<Batch> batch = std::exchange(batch_, {});
+  for (const auto& [id, tally] : batch->pieces) {
+    const bool is_settled =
+        tally.belongs_here && tally.wanted > 1 && tally.held.size() == tally.wanted;
+    if (LocalCopies::Entry* entry = local_.find(id))
+      entry->surveyed = is_settled ? mark_of(tally, batch->lapses) : 0;
+    events_.counted(id, tally);
+  }
   busy_ = lap_.is_open();
   current_ = current_ || !busy_;
+  if (current_) {
+    lapses_.clear();
+  } else if (!batch->is_outdated) {
+    for (const auto& [node, count] : batch->lapses) lapses_[node] = count;
+  }
   if (busy_) go_on();
   events_.batch_ended();
 }

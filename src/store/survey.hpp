@@ -1,5 +1,8 @@
 // Asks the members where this node's pieces of one worth belong whether they hold them. It asks
 // about one batch at a time, so neither its memory nor its steps grow with the number of pieces.
+//
+// After a change of the layout it passes over each piece that the same holders have all confirmed
+// before, unless one of them has since restarted, or has ceased to have any copy.
 #pragma once
 
 #include "protocol/ring.hpp"
@@ -17,6 +20,7 @@ class Survey {
     std::size_t wanted = 0;
     std::size_t elsewhere = 0;  ///< Those of `held` that other nodes have.
     bool belongs_here = false;
+    std::vector<std::pair<NodeName, std::uint64_t>> asked;  ///< With their incarnations.
   };
   struct Events {
     std::function<void(const PieceId&, const Tally&)> counted;
@@ -41,10 +45,15 @@ class Survey {
   bool is_current() const { return current_; }
 
  private:
+  using LapseCounts = std::map<NodeName, std::uint64_t>;
   struct Batch {
     std::map<PieceId, Tally> pieces;
     std::set<NodeName> awaited;
+    LapseCounts lapses;        ///< Of those that have answered it.
+    bool is_outdated = false;  ///< It began before the last restart().
   };
+  /// A hash of the holders and their lapses, or 0 if those of one are not known.
+  static std::uint64_t mark_of(const Tally& tally, const LapseCounts& lapses);
   void go_on();
   void ask_next();
   void ask(const NodeName& node, std::vector<PieceId> ids);
@@ -59,6 +68,7 @@ class Survey {
   Lap lap_;
   std::shared_ptr<Batch> batch_;
   std::set<NodeName> unanswering_;  ///< Since the last restart.
+  LapseCounts lapses_;  ///< As heard since the last restart, until all has been counted.
   bool busy_ = false;
   bool current_ = false;
   Lifetime lifetime_;

@@ -127,7 +127,7 @@ void SaveIo::deliver(std::size_t block, sweep::Deliver& request, Callback done) 
 }
 
 void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth,
-                 bool is_new, store::PutDone done) {
+                 bool is_new, std::function<void(const std::optional<store::PutError>&)> done) {
   writing_.change(host_.now(), 1);
   store::take_checksum(host_, piece.bytes, lifetime_.bind([=, this](const Hash& sum) {
     const PieceId id = piece.number == 0
@@ -142,21 +142,23 @@ void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Wort
                   .corrupted = true};
       return changed_();
     }
-    const auto stored = [=, this, size = piece.bytes.size()](const auto& error) {
+    const auto stored = [=, this, size = piece.bytes.size()](const store::Put& put) {
+      const std::optional<store::PutError>& error = put.error;
       writing_.change(host_.now(), -1);
       note_ = error ? error->reason : "";
       if (error && error->kind == Kind::cut_off) cut_off_at_ = host_.now();
-      if (!error && is_new) note_written(id, size);
+      if (!error && is_new) note_written(id, size, put.vouchers);
       done(error);
     };
     pieces_.put(id, piece.bytes, sum, worth, lifetime_.bind(stored));
   }));
 }
 
-void SaveIo::note_written(const PieceId& id, std::size_t size) {
+void SaveIo::note_written(const PieceId& id, std::size_t size, const VoucherPair& vouchers) {
   Written& written = written_[{id.item.save, id.item.name}];
   written.blocks.push_back(id.block);
   written.sums.push_back(id.sum);
+  written.vouchers.push_back(vouchers);
   saved_bytes_ += size;
 }
 

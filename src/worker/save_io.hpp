@@ -61,8 +61,8 @@ class SaveIo {
   PieceId saved_piece(std::size_t block, std::optional<int> beat, const std::string& name) const;
   void get(const PieceId& id, const std::string& name, std::function<void(Bytes)> found);
   void put(std::size_t block, const sweep::Save::Piece& piece, store::Worth worth, bool is_new,
-           store::PutDone done);
-  void note_written(const PieceId& id, std::size_t size);
+           std::function<void(const std::optional<store::PutError>&)> done);
+  void note_written(const PieceId& id, std::size_t size, const VoucherPair& vouchers);
   /// Tries until the piece is `written`.
   void put_precious(std::size_t block, std::uint32_t save, const sweep::Save::Piece& piece,
                     const Callback& written);

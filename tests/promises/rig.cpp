@@ -168,9 +168,9 @@ void Rig::put(const PieceId& id, Bytes bytes, const Hash& /*sum*/, store::Worth 
       writing_takes, [this, id, bytes = std::move(bytes), done = std::move(done)] {
         const bool is_new = !pieces_.contains(id) || pieces_[id].view() != bytes.view();
         if (turns_away(id) || (is_new && room && stored_bytes() + bytes.size() > *room))
-          return done(store::PutError{turned_away_as, "too few disks have room"});
+          return done({store::PutError{turned_away_as, "too few disks have room"}});
         pieces_[id] = bytes;
-        done(std::nullopt);
+        done({});
       });
 }
 

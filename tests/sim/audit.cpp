@@ -123,9 +123,9 @@ void Audit::excuse(const std::string& file, const std::string& machine) {
 
 void Audit::count_zones() {
   const Duration now = cluster_.world().now();
-  if (cluster_.shape().zones < 2) had_one_zone_at_ = now;
+  if (cluster_.shape().zones < 2) had_one_zone_at_ = led_with_one_zone_at_ = now;
   for (const SimNode& node : cluster_.nodes()) {
-    if (had_one_zone_at_ == now || !node.node || node.node->view().term == 0) continue;
+    if (led_with_one_zone_at_ == now || !node.node || node.node->view().term == 0) continue;
     std::set<std::string> up;
     for (const Member& member : node.node->view().members) {
       if (member.holds_copies()) up.insert(member.machine);
@@ -133,8 +133,10 @@ void Audit::count_zones() {
     const auto zone_of = std::bind_front(&SimCluster::zone_of, &cluster_);
     // With one machine up, nothing is saved at all.
     if ((up.size() > 1 || cluster_.single_machine()) &&
-        std::ranges::adjacent_find(up, std::not_equal_to(), zone_of) == up.end())
+        std::ranges::adjacent_find(up, std::not_equal_to(), zone_of) == up.end()) {
       had_one_zone_at_ = now;
+      if (node.node->view().leader == node.name()) led_with_one_zone_at_ = now;
+    }
   }
 }
 
@@ -351,11 +353,13 @@ void Audit::check_saved(const std::vector<PieceId>& pieces, const std::string& w
   if (!had_one_zone_at_) check_zones(pieces, what, without_the_lost);
 }
 
-/// Of what is newly confirmed or shown, this holds even after a time with only one zone.
+/// Of what is newly confirmed or shown, this holds even after a time with only one zone, and
+/// whatever view its writers had.
 void Audit::check_zones(const std::vector<PieceId>& pieces, const std::string& what,
                         bool without_the_lost) {
   constexpr std::chrono::seconds time_to_record(3);
-  if (had_one_zone_at_ && cluster_.world().now() < *had_one_zone_at_ + time_to_record) return;
+  if (led_with_one_zone_at_ && cluster_.world().now() < *led_with_one_zone_at_ + time_to_record)
+    return;
   Copies held = copies(false, without_the_lost);
   for (const PieceId& id : pieces) {
     if (excused_.contains(id)) held[id].insert(excused_[id].begin(), excused_[id].end());

@@ -118,6 +118,7 @@ class Audit {
                   [this](JobId id, Epoch epoch) { saw_round(id, epoch); }};
   SharingAudit sharing_{[this](const std::string& violation) { expect(false, "{}", violation); }};
   std::optional<Duration> had_one_zone_at_;  ///< When a node's view last showed only one as up.
+  std::optional<Duration> led_with_one_zone_at_;  ///< The same, of a leader's own view.
 };
 
 /// Each block's piece of each item. Those of a pass have one for each team.

@@ -339,6 +339,11 @@ TEST_F(FourMachines, ALostResultShowsAsRefusedUntilACopyReturns) {
   SimNode& silent = cluster.nodes().back();  // It is no keeper.
   cluster.kill(silent);
   EXPECT_FALSE(run_until([&] { return state() != JobState::refused; }, 15s));
+  SimNode& leader = *cluster.leader();
+  cluster.kill(leader);
+  cluster.start(leader);
+  world.run_for(10s);
+  EXPECT_EQ(state(), JobState::refused) << "under a new leader";
   cluster.start(silent);
   for (const auto& [node, file] : copies) node->host.disk().files.insert(file);
   EXPECT_TRUE(run_until([&] { return state() == JobState::done; }, 15s));

@@ -39,23 +39,26 @@ void SimDisk::set_hung(bool hung) {
   }
 }
 
-void SimDisk::write(const std::string& name, std::vector<Bytes> parts,
-                    std::function<void(std::optional<std::string>)> done) {
+void SimDisk::write_checked(const std::string& name, std::vector<Bytes> parts, IsIntact is_intact,
+                            Written done) {
   if (!next_to_stick.empty() && name.find(next_to_stick) != std::string::npos) {
     next_to_stick.clear();
     stuck.insert(name);
   }
   if (stuck.contains(name)) return;
-  const Bytes whole = joined(parts);
-  enqueue(latency + random_.up_to(9 * latency) + time_for(whole.size()), [=, this] {
+  std::size_t size = 0;
+  for (const Bytes& part : parts) size += part.size();
+  enqueue(latency + random_.up_to(9 * latency) + time_for(size), [=, this] {
     std::optional<std::string> error;
     if (!writable) {
       error = "Input/output error";
-    } else if (whole.size() > free_bytes()) {
+    } else if (size > free_bytes()) {
       error = is_full;
+    } else if (is_intact && !is_intact(parts)) {
+      error = parts_changed;
     } else {
       cached_.erase(name);
-      unsynced[name] = whole;
+      unsynced[name] = joined(parts);
       if (!syncs) error = "Input/output error";
       if (syncs && !(dying_ && random_.chance(0.5))) sync_names();
     }

@@ -17,8 +17,8 @@ class SimDisk final : public Disk {
   SimDisk(Clock& clock, Random& random, Process& process)
       : clock_(clock), random_(random), process_(process) {}
 
-  void write(const std::string& name, std::vector<Bytes> parts,
-             std::function<void(std::optional<std::string>)> done) override;
+  void write_checked(const std::string& name, std::vector<Bytes> parts, IsIntact is_intact,
+                     Written done) override;
   void read(const std::string& name, std::function<void(Contents)> done) override;
   void evict(const std::string& name) override;
   void remove(const std::string& name) override;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "model/equation.hpp"
 
 namespace adhex::node {
@@ -67,13 +69,36 @@ void FakeServices::find_inputs(const std::string& /*owner*/, const std::vector<H
 }
 
 void FakeServices::count_copies(std::vector<PieceId> pieces, bool /*thorough*/,
-                                std::function<void(std::size_t)> done) {
+                                std::function<void(const store::Counted&)> done) {
   const auto is_single = [this](const PieceId& piece) {
     return stage_.items_on_one_machine.contains(piece.item);
   };
   const bool single = std::ranges::count(stage_.on_one_machine, pieces.front().item.job) > 0 ||
                       std::ranges::any_of(pieces, is_single);
-  host_.after(1ms, [done, copies = single ? stage_.their_copies : 2] { done(copies); });
+  store::Counted counted{single ? stage_.their_copies : 2};
+  counted.vouchers = {{single ? VoucherPair() : vouchers()},
+                      std::vector<std::uint32_t>(pieces.size())};
+  host_.after(1ms, [done, counted] { done(counted); });
+}
+
+VoucherPair FakeServices::vouchers() const {
+  if (!view_) return {};
+  std::vector<std::string_view> machines;
+  std::vector<Voucher> all;
+  for (const Member& member : std::views::reverse(view_->members)) {
+    if (member.disk_fails || member.state > Member::State::draining) continue;
+    if (std::ranges::count(machines, member.machine) > 0) continue;
+    machines.emplace_back(member.machine);
+    all.push_back({member.incarnation});
+  }
+  if (all.size() < 2) return {};
+  return {all.front(), all[Zones(view_->members).second_of(machines)]};
+}
+
+void FakeServices::vouch(const Run& run, const Manifest& manifest) {
+  const Assignment& given = run.assignment;
+  const VoucherList list{{vouchers()}, std::vector<std::uint32_t>(given.job.problem.blocks.size())};
+  leadership->vouch(given.id, given.epoch, {{manifest.items.front(), list}});
 }
 
 void FakeServices::start(const Assignment& assignment) {
@@ -220,6 +245,7 @@ void FakeServices::save(Run& run) {
     progress.manifest.items.push_back(earlier.items.back());
     progress.manifest.placements.insert(earlier.placements.begin(), earlier.placements.end());
   }
+  vouch(run, progress.manifest);
   leadership->record(job, progress, [this, &run] {
     run.recording = false;
     run.saved_at = host_.now();
@@ -237,10 +263,11 @@ void FakeServices::conclude(Run& run, const std::optional<Trouble>& trouble) {
     leadership->report(job, epoch, *trouble);
   } else {
     leadership->note(job, epoch, stage_.awake);
-    leadership->finish(job, epoch,
-                       {.loss = 1.0 * epoch,
-                        .manifest = manifest_of(run.assignment, run.saves + 1, "out"),
-                        .saved = !run.assignment.single_machine});
+    const Manifest manifest = manifest_of(run.assignment, run.saves + 1, "out");
+    vouch(run, manifest);
+    leadership->finish(
+        job, epoch,
+        {.loss = 1.0 * epoch, .manifest = manifest, .saved = !run.assignment.single_machine});
   }
 }
 

@@ -75,7 +75,7 @@ class FakeServices final : public control::LocalServices {
     done(stage_.pieces);
   }
   void count_copies(std::vector<PieceId> pieces, bool thorough,
-                    std::function<void(std::size_t)> done) override;
+                    std::function<void(const store::Counted&)> done) override;
   void forget_jobs() override { ++times_forgotten; }
   store::Shortfall shortfall() const override {
     return {view_ ? layout(view_->members) : 0, stage_.on_one_machine.size()};
@@ -121,6 +121,9 @@ class FakeServices final : public control::LocalServices {
   void use_threads(Run& run, double evaluation_seconds);
   void save(Run& run);
   void conclude(Run& run, const std::optional<Trouble>& trouble);
+  /// Of the last two machines that are up, and in two zones if it can be.
+  VoucherPair vouchers() const;
+  void vouch(const Run& run, const Manifest& manifest);
   void release_threads(const Run& run);
   std::vector<Trouble::Silence> silences(const Run& run) const;
 

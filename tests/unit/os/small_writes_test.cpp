@@ -30,5 +30,26 @@ TEST(SmallWrites, ABurstSharesOneSyncOfItsFolderAndIsConfirmedOnlyAfterIt) {
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 100);
 }
 
+TEST(SmallWrites, PartsThatAreNotIntactOnceWrittenReplaceNothing) {
+  for (const std::size_t size : {10UL, 1UL << 20}) {
+    const TemporaryFolder folder;
+    write_file(folder.path() / "file", "old");
+    asio::thread_pool thread(1);
+    SmallWrites writes(thread);
+    const auto files = [&] {
+      return std::distance(std::filesystem::directory_iterator(folder.path()), {});
+    };
+    std::optional<std::string> error;
+    writes.write(
+        folder.path() / "file", std::vector{Bytes::copy(std::string(size, 'x'))},
+        [&](const auto& given) { error = given; },
+        [&](std::span<const Bytes> /*parts*/) { return files() < 2; });
+    thread.join();
+    EXPECT_EQ(error, Disk::parts_changed);
+    EXPECT_EQ(read_file(folder.path() / "file").view(), "old");
+    EXPECT_EQ(files(), 1);
+  }
+}
+
 }  // namespace
 }  // namespace adhex::os

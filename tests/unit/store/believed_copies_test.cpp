@@ -25,8 +25,9 @@ class Copies : public testing::Test {
   }
   Shortfall shortfall() { return cluster.stores["n0"]->shortfall(); }
   std::size_t count() {
-    return cluster.await<std::size_t>(
-        [&](auto done) { cluster.stores["n0"]->count_copies({id}, true, done); });
+    return cluster
+        .await<Counted>([&](auto done) { cluster.stores["n0"]->count_copies({id}, true, done); })
+        .fewest;
   }
 
   StoreCluster cluster{"abcd"};

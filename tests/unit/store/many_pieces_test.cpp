@@ -95,6 +95,52 @@ TEST(ManyPieces, AreAllRepairedThoughTheViewNeverRests) {
   EXPECT_EQ(cluster.disk("n1").files.size(), 2000U);
 }
 
+/// Many pieces have all their copies, and one member has none of them.
+class AnEmptyMember : public testing::Test {
+ protected:
+  AnEmptyMember() {
+    for (const Member& member : cluster.view.members) cluster.cut_power(member.name);
+    for (const PieceId& id : pieces) {
+      for (const NodeName& holder : cluster.first(id, {0, 1, 2})) plant(cluster, holder, id);
+    }
+    for (const Member& member : cluster.view.members) cluster.start(member.name);
+    cluster.world.run_for(5s);
+    cluster.world.network.tap = [this](const sim::Message& message) {
+      sent += message.bytes.size();
+      return true;
+    };
+  }
+  void restart(const NodeName& name, Member::State state) {
+    cluster.announce(name, Member::State::down);
+    cluster.world.run_for(500ms);
+    ++std::ranges::find(cluster.view.members, name, &Member::name)->incarnation;
+    cluster.announce(name, state);
+    cluster.world.run_for(500ms);
+  }
+
+  StoreCluster cluster{"abcde"};
+  const std::vector<PieceId> pieces = items(10'000);
+  const NodeName empty = cluster.preferred(pieces.front(), 4);
+  std::size_t sent = 0;
+};
+
+TEST_F(AnEmptyMember, ThatIsDrainedCostsNothingByRestarting) {
+  restart(empty, Member::State::draining);
+  sent = 0;
+  restart(empty, Member::State::draining);
+  EXPECT_EQ(sent, 0U);
+}
+
+TEST_F(AnEmptyMember, ThatIsUpHasFewPiecesCountedAgain) {
+  restart(empty, Member::State::up);
+  const std::size_t for_empty = std::exchange(sent, 0);
+  EXPECT_EQ(cluster.stores["n0"]->shortfall().layout, layout(cluster.view.members));
+  ++std::ranges::find(cluster.view.members, "n0", &Member::name)->incarnation;
+  cluster.announce("n0", Member::State::up);
+  cluster.world.run_for(1s);
+  EXPECT_LT(for_empty, sent / 5);
+}
+
 /// n0 alone has some inputs. Before them in every order, it has many pieces that lack other copies.
 class LastCopies : public testing::Test {
  protected:
@@ -133,7 +179,7 @@ TEST_F(LastCopies, OneThatAJobWaitsForGoesBeforeTheOthers) {
   start();
   cluster.world.run_for(50ms);
   const PieceId awaited = std::ranges::max(last);
-  cluster.stores["n0"]->count_copies({awaited}, true, [](std::size_t /*fewest*/) {});
+  cluster.stores["n0"]->count_copies({awaited}, true, [](const Counted& /*found*/) {});
   ASSERT_TRUE(cluster.world.run_until([&] { return cluster.holders(awaited).size() > 1; }, 1min));
   EXPECT_LT(cluster.disk("n1").files.size() + cluster.disk("n2").files.size(), last.size() * 3 / 4);
 }

@@ -23,6 +23,36 @@ TEST(Put, IsSyncedAtHomeAndOnTheNextNodeWhenItAnswers) {
   }
 }
 
+TEST(Put, WritesNoCopyOfBytesThatChangedAfterTheirChecksum) {
+  for (const std::size_t size : {100UL, chunk_size + 1}) {
+    StoreCluster cluster("abcde");
+    const auto [bytes, values] = Bytes::allocate<char>(size);
+    std::fill_n(values, size, 'x');
+    const Put put = cluster.await<Put>([&, &bytes = bytes, values = values](auto done) {
+      cluster.stores["n0"]->put(piece, bytes, checksum(bytes.view()), Worth::precious, done);
+      values[50] ^= 1;
+    });
+    EXPECT_THAT(put.error.value_or(PutError()).reason, HasSubstr("changed in memory")) << size;
+    const Names sound = cluster.holders(piece);
+    for (const Member& member : cluster.view.members)
+      EXPECT_EQ(cluster.file(member.name, piece).has_value(), sound.contains(member.name));
+  }
+}
+
+TEST(Put, CountsNoCopyThatChangedOnItsWay) {
+  StoreCluster cluster("abcde");
+  cluster.world.network.tap = [&, to = cluster.preferred(piece, 1)](sim::Message& message) {
+    std::string bytes(message.bytes.view());
+    const std::size_t place = bytes.find(small.view());
+    if (message.to != to || place == std::string::npos) return true;
+    bytes[place] ^= 1;
+    message.bytes = Bytes::copy(bytes);
+    return true;
+  };
+  EXPECT_EQ(cluster.put(piece, small), "");
+  EXPECT_EQ(cluster.holders(piece), cluster.first(piece, {0, 2}));
+}
+
 TEST(Put, CountsTwoNodesOfOneMachineOnce) {
   StoreCluster cluster("aaab");
   EXPECT_EQ(cluster.put(piece, small), "");

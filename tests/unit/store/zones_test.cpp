@@ -64,7 +64,7 @@ TEST(Zones, ALookupCountsCopiesInOneAsOneOnceAnotherIsUp) {
   const auto expect_copies = [&](std::size_t copies) {
     std::optional<std::size_t> counted;
     std::optional<bool> may_be_submitted;
-    store.count_copies({id}, true, [&](std::size_t fewest) { counted = fewest; });
+    store.count_copies({id}, true, [&](const Counted& found) { counted = found.fewest; });
     store.find_inputs("ann", {content}, [&](auto missing) { may_be_submitted = missing.empty(); });
     cluster.world.run_for(5s);
     EXPECT_EQ(counted, copies);
