@@ -123,21 +123,25 @@ void Audit::excuse(const std::string& file, const std::string& machine) {
 
 void Audit::count_zones() {
   const Duration now = cluster_.world().now();
-  if (cluster_.shape().zones < 2) had_one_zone_at_ = led_with_one_zone_at_ = now;
-  for (const SimNode& node : cluster_.nodes()) {
-    if (led_with_one_zone_at_ == now || !node.node || node.node->view().term == 0) continue;
+  if (cluster_.shape().zones < 2) {
+    had_one_zone_at_ = led_with_one_zone_at_ = now;
+    return;
+  }
+  const auto has_one_zone = [this](const View& view) {
     std::set<std::string> up;
-    for (const Member& member : node.node->view().members) {
+    for (const Member& member : view.members) {
       if (member.holds_copies()) up.insert(member.machine);
     }
     const auto zone_of = std::bind_front(&SimCluster::zone_of, &cluster_);
     // With one machine up, nothing is saved at all.
-    if ((up.size() > 1 || cluster_.single_machine()) &&
-        std::ranges::adjacent_find(up, std::not_equal_to(), zone_of) == up.end()) {
-      had_one_zone_at_ = now;
-      if (node.node->view().leader == node.name()) led_with_one_zone_at_ = now;
-    }
-  }
+    return view.term != 0 && (up.size() > 1 || cluster_.single_machine()) &&
+           std::ranges::adjacent_find(up, std::not_equal_to(), zone_of) == up.end();
+  };
+  const auto sees_one_zone = [&](const SimNode& node) {
+    return node.node && has_one_zone(node.node->view());
+  };
+  if (std::ranges::any_of(cluster_.nodes(), sees_one_zone)) had_one_zone_at_ = now;
+  if (std::ranges::any_of(cluster_.leaders_views(), has_one_zone)) led_with_one_zone_at_ = now;
 }
 
 // Runs are taken last, since one transaction may hold a save and then the end of its epoch.

@@ -55,6 +55,15 @@ SimNode* SimCluster::leader() {
   return nullptr;
 }
 
+std::vector<View> SimCluster::leaders_views() const {
+  if (outside_leader_) return {outside_leader_->node->view()};
+  std::vector<View> views;
+  for (const SimNode& node : nodes_) {
+    if (node.node && node.node->view().leader == node.name()) views.push_back(node.node->view());
+  }
+  return views;
+}
+
 control::NodeSettings SimCluster::settings_of(const SimNode& node) const {
   control::NodeSettings settings{.address = node.name() + ":1",
                                  .machine = node.machine,

@@ -54,6 +54,8 @@ class SimCluster {
   SimNode& any_node();
   /// A node that believes that it leads, or null.
   SimNode* leader();
+  /// The views of all that believe that they lead, the outside leader included.
+  std::vector<View> leaders_views() const;
 
   SimNode& add_machine();
   /// Each does nothing if it is so already.
