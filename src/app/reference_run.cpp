@@ -50,7 +50,6 @@ Outcome outcome_of(const model::ReferenceResult& found, const setup::PreparedWho
     }
     outcome.dense_reruns += beat.ran_densely ? 1 : 0;
   }
-  outcome.other_reruns = found.reruns - outcome.dense_reruns;
   for (const auto& [name, values] : found.outputs) outcome.outputs.push_back({name, name});
   return outcome;
 }

@@ -22,8 +22,6 @@ struct Life {
   bool awake(int period) const { return wakes <= period && period < freezes; }
   /// Whether it is awake in any of the periods [first, end).
   bool awake_in(int first, int end) const { return wakes < end && first < freezes; }
-  /// Whether that is its first period, or its last.
-  bool is_at_edge(int period) const { return period == wakes || period + 1 == freezes; }
   bool operator==(const Life&) const = default;
 };
 

@@ -17,7 +17,8 @@ Routine gauge_beats(Runner& runner, model::Gauges& gauges) {
   for (int beat = 0; beat < std::ssize(runner.beats); ++beat) {
     if (runner.beats[beat].outcome.ran_densely) continue;
     gauges.beats.push_back({beat, runner.beats[beat].passage,
-                            static_cast<double>(runner.beats[beat].outcome.unactivated)});
+                            static_cast<double>(runner.beats[beat].outcome.unactivated),
+                            runner.beats[beat].outcome.computed_share < 1});
     if (runner.problem.beats[beat].observation != model::Observation::cotangent) continue;
     const std::string times = model::activation_name(beat);
     Ops ops{sweep::Gauge{times, model::observed_name(beat)}, sweep::Gauge{times}};
@@ -60,7 +61,7 @@ Routine gauge_gradients(Runner& runner, model::Gauges& gauges) {
   for (const double slope : by_sources) gauges.gradients[model::sources_name].add(slope, 1);
 }
 
-void log_rerun(const Runner& runner, const model::Gauges& gauges, model::Care needed) {
+void log_rerun(const Runner& runner, const model::Gauges& gauges) {
   std::string inputs;
   for (const auto& [array, size] : gauges.gradients) {
     inputs += fmt::format(" {} has the sum {:.3g} and the peak {:.3g}.", array, size.weighed_sum,
@@ -73,43 +74,32 @@ void log_rerun(const Runner& runner, const model::Gauges& gauges, model::Care ne
         beat.number, passage.leak.sum, passage.leak.peak, passage.kinks.count,
         passage.amplification);
   }
-  spdlog::info("job {} computes its gradient again, {}: {}.{}", runner.assignment.id,
-               needed == model::Care::dense ? "densely" : "in a wider band",
+  spdlog::info("job {} computes its gradient again, densely: {}.{}", runner.assignment.id,
                describe(runner.state.estimates.back()), inputs);
 }
 
 }  // namespace
 
 Routine evaluate_within_bound(Runner& runner) {
-  using model::Care;
   for (;;) {
-    const Care care = runner.state.repeats_densely ? Care::dense
-                      : runner.state.repeats_wider ? Care::usual
-                                                   : Care::least;
-    for (int beat = 0; care == Care::dense && beat < std::ssize(runner.problem.beats); ++beat)
+    for (int beat = 0; runner.state.repeats_densely && beat < std::ssize(runner.problem.beats);
+         ++beat)
       runner.state.evaluation.dense.insert(beat);
-    Evaluator::Request request{.reverse = true, .care = care};
+    Evaluator::Request request{.reverse = true, .is_bounded = true};
     co_await runner.evaluate(std::move(request));
     // A beat whose tiles all stayed awake counts too, since it has rounded its voltage.
     const auto has_slept = [](const BeatState& beat) { return !beat.outcome.ran_densely; };
     if (!runner.problem.sleeps || std::ranges::none_of(runner.beats, has_slept)) co_return;
     model::Gauges gauges{.loss = runner.misfit(),
                          .cells = static_cast<double>(model::tissue_cells(runner.problem)),
-                         .tissue = runner.evaluator.tissue(),
-                         .aims_at_equal_bits = runner.evaluator.width().resting_rim > 0};
+                         .tissue = runner.evaluator.tissue()};
     co_await gauge_beats(runner, gauges);
     co_await gauge_gradients(runner, gauges);
     runner.state.estimates.push_back(worst_estimate(runner.problem, gauges));
-    const Care needed =
-        planted("gradient-is-small") ? Care::dense : care_needed(runner.problem, gauges);
-    if (needed == Care::least) co_return;
-    ADHEX_CHECK(needed > care);
-    log_rerun(runner, gauges, needed);
-    (needed == Care::dense ? runner.state.repeats_densely : runner.state.repeats_wider) = true;
-    const auto made_dense =
-        needed == Care::dense ? std::ranges::count_if(runner.beats, has_slept) : 0;
-    runner.state.dense_reruns += made_dense;
-    runner.state.other_reruns += std::ssize(runner.beats) - made_dense;
+    if (runner.state.estimates.back().total() <= 1 && !planted("gradient-is-small")) co_return;
+    log_rerun(runner, gauges);
+    runner.state.repeats_densely = true;
+    runner.state.dense_reruns += std::ranges::count_if(runner.beats, has_slept);
     runner.saves.forget_shown();
   }
 }

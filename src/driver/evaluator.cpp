@@ -198,10 +198,7 @@ Routine Evaluator::prepare(Request& request) {
   width_ = gauges ? model::width_for(problem_, tissue_) : model::BandWidth();
   if (problem_.sleeps && !gauges && request.trial_tolerance)
     width_ = model::width_for_trials(problem_, *request.trial_tolerance);
-  if (request.care != model::Care::least) width_.far = {};
-  if (gauges && request.care == model::Care::least)
-    width_.core = model::core_for(problem_, tissue_, width_);
-  follows_paths_ = gauges && request.care && model::may_hide_paths(problem_, tissue_);
+  follows_paths_ = gauges && request.is_bounded && model::may_hide_paths(problem_, tissue_);
 }
 
 Routine Evaluator::run_batch(bool reverse, bool screens) {
@@ -212,9 +209,7 @@ Routine Evaluator::run_batch(bool reverse, bool screens) {
   beats_at_once_ = state_.evaluation.batch_beats = now.beats;
   sweep::Totals measured;
   TeamOps forward = forward_ops(now, reverse);
-  int reached = tick;
-  co_await find_far_beats(now, forward, reached);
-  co_await stages_.run_sharing(std::move(forward), measured, reached, turning_tick);
+  co_await stages_.run_sharing(std::move(forward), measured, tick, turning_tick);
   frame_digests_[now.first] = measured.digests;
   std::vector<model::Passage> passages = passages_of(now, measured, reverse);
   const bool pauses =
@@ -298,8 +293,6 @@ Routine Evaluator::run_linearised_beat(bool reverse) {
   pass.beat = now.first;
   pass.dense = own.outcome.ran_densely;
   pass.width = linearised_->width;
-  pass.width.core.reset();  // The tangent has none.
-  pass.width.set_far_from(own.passage.far_step);
   sweep::Totals totals;
   if (reverse) {
     Ops forward{pass};
@@ -341,7 +334,7 @@ bool Evaluator::needs_dense_rerun(const Batch& batch, const sweep::Totals& measu
     const model::Beat& beat = problem_.beats[batch.first + team];
     const double residual = final_residual(beat, sums_of(measured, team));
     const bool fails = measured.bands.at(team).failures > 0 ||
-                       model::must_run_densely(problem_, width_, passages[team], residual);
+                       model::must_run_densely(problem_, passages[team], residual);
     if (fails && evaluation.dense.insert(batch.first + team).second) ++evaluation.dense_reruns;
   }
   return evaluation.dense_reruns > before;
@@ -371,40 +364,6 @@ TeamOps Evaluator::forward_ops(const Batch& batch, bool reverse) {
     forward.films = false;
   }
   return ops;
-}
-
-Routine Evaluator::find_far_beats(const Batch& batch, TeamOps& ops, int& tick) {
-  const auto beat_of = [&](int team) -> const model::Beat& {
-    return problem_.beats[batch.first + batch.follows(team)];
-  };
-  const auto is_settled = [](const Ops& own) {
-    const auto& pass = std::get<sweep::Forward>(own.front());
-    return pass.dense || pass.width.is_far;
-  };
-  constexpr std::size_t count = model::Arrivals::sum_count;
-  const std::vector<int> looks = model::looks_at_residuals(problem_, width_);
-  for (const int step : looks) {
-    if (step / problem_.round_steps <= tick || std::ranges::all_of(ops, is_settled)) continue;
-    TeamOps parts;
-    for (int team = 0; team < plan_.teams(); ++team) {
-      auto part = std::get<sweep::Forward>(ops[team].front());
-      part.stops_at = step;
-      parts.push_back({part, sweep::SortArrivals{given_offset(beat_of(team)), team * count}});
-    }
-    sweep::Totals totals;
-    co_await stages_.run(std::move(parts), totals, tick);
-    tick = step / problem_.round_steps;
-    for (int team = 0; team < plan_.teams(); ++team) {
-      auto& rest = std::get<sweep::Forward>(ops[team].front());
-      rest.goes_on = true;
-      rest.width.set_far_from(totals.bands.at(team).far_step);  // A save may have had one.
-      const auto sums = std::span(totals.sums).subspan(team * count, count);
-      const double amplification = totals.bands.at(team).amplification;
-      if (!rest.width.is_far &&
-          model::is_far_from_a_fit(problem_, beat_of(team), sums, amplification))
-        rest.width.set_far_from(step);
-    }
-  }
 }
 
 /// Hands out what a forward job would give, and measures the beat again with the true cotangent.
@@ -442,12 +401,11 @@ bool Evaluator::keeps_remainders() const {
 }
 
 /// There is none unless the beat may lack the dense run's bits, and its gradient is handed out.
-std::optional<model::Reach> Evaluator::reach_of_kinks(int beat,
-                                                      const sweep::BandTotals& band) const {
+std::optional<double> Evaluator::reach_of_kinks(int beat, const sweep::BandTotals& band) const {
   if (!problem_.sleeps || assignment_.job.kind == JobKind::fit ||
       state_.evaluation.dense.contains(beat) || band.risk <= model::bearable_risk)
     return std::nullopt;
-  return model::reach_of_kinks(problem_, problem_.beats[beat], band.far_step, band.amplification);
+  return model::reach_of_kinks(problem_, band.amplification);
 }
 
 /// What a team has left to do of its beat, once the forward pass has been `measured`.
@@ -516,8 +474,6 @@ std::vector<model::Passage> Evaluator::passages_of(const Batch& batch,
         std::span(measured.sums).subspan(first_arrival_sum(team), model::Arrivals::sum_count);
     const double shift = final_offset(beat, sums_of(measured, team)) - given_offset(beat);
     passages[team] = model::passage_of(problem_, sums, shift);
-    passages[team].far_step = measured.bands.at(team).far_step;
-    passages[team].is_far = passages[team].far_step > 0;
   }
   const bool is_bounded = assignment_.job.kind != JobKind::fit || !reverse;
   for (int team = 0; is_bounded && team < batch.beats; ++team) {

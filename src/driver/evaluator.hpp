@@ -28,8 +28,7 @@ class Evaluator {
     Leeway leeway;
     /// Of a fit's trial step, if that is looser than the job's.
     std::optional<double> trial_tolerance;
-    /// Only of a gradient that is then held to its bound.
-    std::optional<model::Care> care;
+    bool is_bounded = false;  ///< Whether the gradient is then held to its bound.
     /// If set, this is no evaluation of the loss, but the tangent of that run of `verify`. It
     /// leaves each beat's change in its pull_name(). With `reverse` it is the tangent's transpose,
     /// from each change_name() to the gradients.
@@ -83,15 +82,12 @@ class Evaluator {
   Routine run_batch(bool reverse, bool screens);
   Routine run_linearised_beat(bool reverse);
   TeamOps forward_ops(const Batch& batch, bool reverse);
-  /// Runs these forward passes from look to look until all are far from a fit, and leaves their
-  /// rest in `ops`. `tick` is how far they have come.
-  Routine find_far_beats(const Batch& batch, TeamOps& ops, int& tick);
   Routine end_batch(const Batch& batch, bool reverse);
   Routine pause(sweep::Totals& measured);
   bool has_plain_adjoint() const;
   bool keeps_remainders() const;
   Ops closing_ops(const Batch& batch, int team, const sweep::Totals& measured, bool reverse) const;
-  std::optional<model::Reach> reach_of_kinks(int beat, const sweep::BandTotals& band) const;
+  std::optional<double> reach_of_kinks(int beat, const sweep::BandTotals& band) const;
   Ops hand_in_maps(const Batch& batch, bool reverse, bool is_early) const;
   Ops hand_in_gradients(const Batch& batch) const;
 

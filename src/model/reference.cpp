@@ -70,17 +70,14 @@ PathSizes path_sizes(const Problem& problem, int beat, const Cells& cells,
 
 /// `passages` gets one for each beat.
 ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
-                            const ReferenceInputs& inputs, ReferencePass pass, Care care,
+                            const ReferenceInputs& inputs, ReferencePass pass, bool dense,
                             std::vector<Passage>& passages) {
   const Equation& equation = equation_of(problem);
   Simulation simulation(problem, equation, cells, inputs);
   std::optional<reference::Sleep> sleep;
-  const bool dense = care == Care::dense;
   if (!dense && problem.sleeps) sleep.emplace(problem, cells, inputs);
   const TissueSizes tissue = sleep ? tissue_sizes(problem, cells, inputs) : TissueSizes();
-  BandWidth width = sleep ? width_for(problem, tissue) : BandWidth();
-  if (sleep && care == Care::least) width.core = core_for(problem, tissue, width);
-  const auto looks = care == Care::least ? looks_at_residuals(problem, width) : std::vector<int>();
+  const BandWidth width = sleep ? width_for(problem, tissue) : BandWidth();
   ReferenceResult result;
   reference::Electrodes electrodes(problem, cells, inputs);
   passages.assign(problem.beats.size(), {});
@@ -92,16 +89,8 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
                                     run.times(problem.dt * problem.steps), recorder.traces(),
                                     arrivals, run.repolarisation(problem.dt * problem.steps));
     };
-    const auto look_at_residuals = [&](int step) {
-      if (!std::ranges::binary_search(looks, step) || sleep.value().rule().width().is_far) return;
-      Arrivals arrivals(problem, cells, run.times(std::numeric_limits<double>::quiet_NaN()));
-      misfit(&arrivals);
-      if (is_far_from_a_fit(problem, problem.beats[beat], arrivals.sums(),
-                            sleep.value().rule().amplification()))
-        sleep.value().rule().set_far_from(step);
-    };
     if (sleep) sleep->rule().start(beat, width);
-    bool held = !dense && run.forward(pass, sleep ? &*sleep : nullptr, look_at_residuals);
+    bool held = !dense && run.forward(pass, sleep ? &*sleep : nullptr);
     if (held && sleep && pass != ReferencePass::gradient)
       held = std::isfinite(sleep->rule().amplification());
     if (held && sleep && pass == ReferencePass::gradient) {
@@ -113,11 +102,9 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
       if (!passages[beat].has_dense_bits)
         passages[beat].paths = path_sizes(problem, beat, cells, inputs, run);
       passages[beat].amplification = sleep->rule().amplification();
-      passages[beat].is_far = sleep->rule().width().is_far;
-      held = !must_run_densely(problem, width, passages[beat], residual);
+      held = !must_run_densely(problem, passages[beat], residual);
     }
     if (!held) run.forward(pass, nullptr);
-    if (!held && !dense) ++result.reruns;
     reference::Misfit found = misfit(nullptr);
     add_signals(problem, beat, inputs, electrodes.signals(), found);
     ReferenceBeat& summary = found.summary;
@@ -126,9 +113,7 @@ ReferenceResult run_cardiac(const Problem& problem, const Cells& cells,
     summary.ran_densely = !held;
     if (pass == ReferencePass::gradient) {
       if (held && sleep && !passages[beat].has_dense_bits) {
-        const Reach reach =
-            reach_of_kinks(problem, problem.beats[beat], sleep->rule().width().far_step,
-                           passages[beat].amplification);
+        const double reach = reach_of_kinks(problem, passages[beat].amplification);
         passages[beat].kinks = find_kinks(run.times(std::numeric_limits<double>::quiet_NaN()),
                                           run.rises(), found.by_time, problem.dt, reach);
       }
@@ -159,11 +144,11 @@ Gauges gauges_of(const Problem& problem, const Cells& cells, const ReferenceInpu
   Gauges gauges{.loss = result.loss,
                 .cells = static_cast<double>(cells.owned_count()),
                 .tissue = tissue_sizes(problem, cells, inputs)};
-  gauges.aims_at_equal_bits = width_for(problem, gauges.tissue).resting_rim > 0;
   for (int beat = 0; beat < std::ssize(problem.beats); ++beat) {
     if (result.beats[beat].ran_densely) continue;
-    gauges.beats.push_back(
-        {beat, passages[beat], static_cast<double>(result.beats[beat].unactivated)});
+    gauges.beats.push_back({beat, passages[beat],
+                            static_cast<double>(result.beats[beat].unactivated),
+                            result.beats[beat].computed_share < 1});
     if (problem.beats[beat].observation != Observation::cotangent) continue;
     gauge_cotangent(reference::input_field(inputs, observed_name(beat), cells),
                     result.outputs.at(activation_name(beat)), gauges.beats.back());
@@ -198,19 +183,13 @@ ReferenceResult run_reference(const Problem& problem, const ReferenceInputs& inp
   }
   std::vector<Passage> passages;
   const bool is_bounded = problem.sleeps && pass == ReferencePass::gradient;
-  if (!is_bounded) return run_cardiac(problem, cells, inputs, pass, Care::usual, passages);
+  if (!is_bounded) return run_cardiac(problem, cells, inputs, pass, false, passages);
   const Parameter* second = second_conductivity(problem);
   Problem gauged = problem;
   if (second != nullptr) gauged.parameters[second - problem.parameters.data()].differentiate = true;
-  ReferenceResult result;
-  Care care = Care::least;
-  do {
-    const std::size_t reruns_before = result.reruns + result.beats.size();
-    result = run_cardiac(gauged, cells, inputs, pass, care, passages);
-    result.reruns += reruns_before;
-    if (care == Care::dense) break;
-    care = care_needed(problem, gauges_of(problem, cells, inputs, result, passages));
-  } while (care != Care::least);
+  ReferenceResult result = run_cardiac(gauged, cells, inputs, pass, false, passages);
+  if (worst_estimate(problem, gauges_of(problem, cells, inputs, result, passages)).total() > 1)
+    result = run_cardiac(gauged, cells, inputs, pass, true, passages);
   if (second != nullptr) result.outputs.erase(gradient_name(second->name));
   return result;
 }

@@ -46,9 +46,8 @@ struct ReferenceBeat {
 struct ReferenceResult {
   double loss = 0;
   std::vector<ReferenceBeat> beats;
-  Fields outputs;            ///< Under readout_names() and gradient_name().
-  Values source_gradient;    ///< By the numbers of all sources.
-  std::uint32_t reruns = 0;  ///< How often a beat was computed again, densely or not.
+  Fields outputs;          ///< Under readout_names() and gradient_name().
+  Values source_gradient;  ///< By the numbers of all sources.
 };
 
 /// The piece of each input, for a problem that has one block.

@@ -51,9 +51,6 @@ class Stepper {
   /// zero when it wakes, and its adjoint when the reverse pass first meets it. fold() and the
   /// accumulators may leave out tiles that have not been awake since the last fold:
   virtual void set_mask(const band::Mask* mask) { ADHEX_CHECK(mask == nullptr); }
-  /// From now on reverse() takes only these tiles of the mask, or all if it is null, as at first.
-  /// The others count as asleep there, and the states that it reads are still the forward pass's.
-  virtual void set_core(const band::Mask* core) { ADHEX_CHECK(core == nullptr); }
   /// For a problem that sleeps: see Departure in band/rule.hpp.
   virtual double departure(const Box& /*cells*/, double /*rest*/) const { return 0; }
   /// While there is a mask, the voltage is rounded to so many of its usual grains: see grain.hpp.

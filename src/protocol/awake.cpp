@@ -6,7 +6,6 @@
 #include <span>
 
 #include "band/tiles.hpp"
-#include "model/band/bound.hpp"
 #include "model/band/choice.hpp"
 #include "model/band/lone_cell.hpp"
 #include "model/band/premises.hpp"
@@ -34,12 +33,9 @@ class Margins {
     const double across_tile = std::max(tile - 1, 0.0) / std::ranges::min(speed);
     const bool takes_trials = job.kind == JobKind::fit && !problem_.signals &&
                               job.fit.trial_tolerance(problem_.tolerance);
-    // Only a recording can show that a beat is far from a fit, and may have the narrower band.
-    const bool may_be_far =
-        job.kind == JobKind::gradient && std::ranges::all_of(problem_.beats, model::has_passage);
-    lead_ = (takes_trials ? 16 : may_be_far ? 30 : 37) * wider + across_tile;
-    lag_ = (takes_trials ? 11 : may_be_far ? 18 : 32) * std::sqrt(wider);
-    has_fixed_wait_ = !takes_trials && !may_be_far;
+    lead_ = (takes_trials ? 16 : 37) * wider + across_tile;
+    lag_ = (takes_trials ? 11 : 32) * std::sqrt(wider);
+    has_fixed_wait_ = !takes_trials;
     slack_ = across_tile;
     if (band_ && band_->peak) {
       const int periods = band::period_of(problem_.steps) + 1;

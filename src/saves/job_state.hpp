@@ -58,7 +58,7 @@ struct JobState {
   std::uint32_t dense_reruns = 0;
   /// The job's gradient was too small for its beats to sleep, and is being computed again.
   bool repeats_densely = false;
-  /// The job's gradient was too small for the band's core or far edges, and is computed again.
+  /// Up to release 0.6.0, it could be computed again in a wider band.
   bool repeats_wider = false;
   std::uint32_t other_reruns = 0;          ///< As in the Outcome.
   std::vector<model::Estimate> estimates;  ///< Likewise.

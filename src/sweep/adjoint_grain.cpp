@@ -38,8 +38,8 @@ void AdjointGrain::set_scale(double scale) {
   exponent_ = std::isnormal(grain) ? std::optional(std::ilogb(grain)) : std::nullopt;
 }
 
-AdjointGrain::Weights AdjointGrain::weigh(const halo::Payload& state, const halo::Selection& core,
-                                          const RouteOf& route_of, const Values* departures) const {
+AdjointGrain::Weights AdjointGrain::weigh(const halo::Payload& state, const RouteOf& route_of,
+                                          const Values* departures) const {
   thread_local std::vector<double> of_voltage;  // By tile.
   of_voltage.resize(std::max(of_voltage.size(), state.tiles.mask->lives.size()));
   Weights weights;
@@ -57,7 +57,6 @@ AdjointGrain::Weights AdjointGrain::weigh(const halo::Payload& state, const halo
     for (const halo::Route::Runs& part : route.parts()) {
       if (!state.tiles.has(part.tile)) continue;
       ++parts;
-      if (!core.has(part.tile)) continue;
       const double least =
           field == 0 ? least_departure * voltage_range : response * of_voltage[part.tile];
       const double departure = departures != nullptr ? departures->at(parts - 1)

@@ -27,9 +27,9 @@ class AdjointGrain {
   void set_scale(double scale);
   bool rounds() const { return exponent_.has_value(); }
 
-  /// For those of the state's parts that are in the `core`. It reads them, unless it is given the
+  /// For the state's parts. It reads them, unless it is given the
   /// departure from rest of each of the state's parts.
-  Weights weigh(const halo::Payload& state, const halo::Selection& core, const RouteOf& route_of,
+  Weights weigh(const halo::Payload& state, const RouteOf& route_of,
                 const Values* departures = nullptr) const;
   /// `weights` are the state's, along the same routes and in the same tiles.
   void round(const halo::Payload& adjoint, const RouteOf& route_of, const Weights& weights) const;

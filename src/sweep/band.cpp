@@ -37,39 +37,32 @@ void Band::start(int beat, bool dense, const model::BandWidth& width) {
     stepper_.watch_for_grazes(rule_->near_threshold());
     mask_ = &rule_->mask();
   }
-  core_ = mask_ != nullptr ? &rule_->core() : nullptr;
   stepper_.set_mask(mask_);
-  stepper_.set_core(core_ != mask_ ? core_ : nullptr);
   stepper_.choose_beat(beat);
 }
 
-void Band::set_far_from(int step) {
-  if (mask_ != nullptr) rule_.value().set_far_from(step);
-}
-
-std::uint64_t Band::cells_of(const band::Mask* mask, int step) const {
-  if (mask == nullptr) return stepper_.awake_cells(step).value_or(cells_.owned_count());
+std::uint64_t Band::awake_cells(int step) const {
+  if (mask_ == nullptr) return stepper_.awake_cells(step).value_or(cells_.owned_count());
   std::uint64_t count = 0;
   for (const Tile& tile : tiles_) {
-    count += mask->lives[tile.in_mask].awake(period_of(step)) ? tile.cells : 0;
+    count += mask_->lives[tile.in_mask].awake(period_of(step)) ? tile.cells : 0;
   }
   return count;
 }
 
 model::Leak Band::leak_at(int step, const halo::Route& owned) const {
   model::Leak leak;
-  if (core_ == mask_ || !changes_at(step)) return leak;
+  if (!changes_at(step)) return leak;
   const int period = period_of(step);
   halo::Payload vector;
   stepper_.state().append_to(vector, model::Vector::adjoint);
   halo::Walk walk(vector.arrays.front().field, owned, 0);
   std::array<double, halo::Route::part_values> adjoint;
   for (const halo::Route::Runs& part : owned.parts()) {
-    const band::Life& life = core_->lives[part.tile];
-    if (!life.is_at_edge(period)) continue;
+    const Index tile = mask_->tiles.cell(part.tile);
+    if (!rule_.value().leaks(tile, period)) continue;
     walk.pack({part, part}, adjoint.data());
-    leak.add(rule_.value().leak(core_->tiles.cell(part.tile), period,
-                                std::span(adjoint).first(part.count)));
+    leak.add(rule_.value().leak(tile, period, std::span(adjoint).first(part.count)));
   }
   return leak;
 }

@@ -17,30 +17,22 @@ class Band {
 
   void set_parameters(const Fields& padded);
   void start(int beat, bool dense, const model::BandWidth& width);
-  /// As in a model::BandRule.
-  void set_far_from(int step);
-  int far_step() const { return mask_ == nullptr ? 0 : rule_.value().width().far_step; }
 
   bool changes_at(int step) const { return mask_ != nullptr && step % band::period_steps == 0; }
   halo::Selection awake_at(int step) const {
     return halo::Selection::awake(mask_, band::period_of(step));
   }
-  /// Those of them that the reverse pass takes.
-  halo::Selection core_at(int step) const {
-    return halo::Selection::awake(core_, band::period_of(step));
-  }
   /// The tiles whose state before `step` was computed, and is used.
   halo::Selection carried_to(int step) const {
     return {mask_, step == 0 ? -1 : band::period_of(step - 1), band::period_of(step)};
   }
-  /// Those that the reverse pass takes at any of the steps [first, end).
-  halo::Selection core_in(int first, int end) const {
-    return {core_, band::period_of(end - 1), band::period_of(first)};
+  /// Those that are awake at any of the steps [first, end).
+  halo::Selection awake_in(int first, int end) const {
+    return {mask_, band::period_of(end - 1), band::period_of(first)};
   }
   /// The simulated, owned cells that `step` computes.
-  std::uint64_t awake_cells(int step) const { return cells_of(mask_, step); }
-  std::uint64_t core_cells(int step) const { return cells_of(core_, step); }
-  /// What the core's edges lose of the adjoint, once `step` has been reversed: see core.hpp.
+  std::uint64_t awake_cells(int step) const;
+  /// What the band's edges lose of the adjoint, once `step` has been reversed: see leak.hpp.
   model::Leak leak_at(int step, const halo::Route& owned) const;
 
   /// Before each round's exchange in any forward pass, and in a first sweep also observe().
@@ -72,7 +64,6 @@ class Band {
     std::uint64_t cells;
   };
 
-  std::uint64_t cells_of(const band::Mask* mask, int step) const;
   /// For tests: NaN in every ghost and every sleeper, none of which a round may use as it is.
   void poison(int step);
   void note(std::span<const model::Sample> samples);
@@ -82,8 +73,7 @@ class Band {
   model::Stepper& stepper_;
   std::optional<model::BandRule> rule_;
   const band::Mask* mask_ = nullptr;
-  const band::Mask* core_ = nullptr;  ///< The mask itself, if the beat's width has no core.
-  std::vector<Tile> tiles_;           ///< The owned ones that have tissue.
+  std::vector<Tile> tiles_;  ///< The owned ones that have tissue.
   model::Guarded guarded_tiles_{"tiles"};
   std::size_t noted_ = 0;  ///< How many samples the rule has had.
 };

@@ -341,7 +341,7 @@ Routine Block::run(const Prepare& op) {
 }
 
 void Block::begin_beat(const Forward& op) {
-  if (!op.goes_on) registers_.begin_beat();
+  registers_.begin_beat();
   for (const std::string& name : op.reused) registers_.check_as_saved(name);
   for (const std::string& name : op.carried) registers_.note_saved(name);
 }

@@ -92,8 +92,7 @@ bool Ghosts::carries_signals(const halo::Occasion& occasion) const {
 
 void Ghosts::begin(Pass pass, int round) {
   const int step = round * problem_.round_steps;
-  halo::Payload payload{.tiles =
-                            pass == Pass::reverse ? band_.core_at(step) : band_.awake_at(step)};
+  halo::Payload payload{.tiles = band_.awake_at(step)};
   state_.append_to(payload, pass == Pass::reverse ? Vector::adjoint : Vector::state);
   if (pass == Pass::tangent) state_.append_to(payload, Vector::tangent);
   begin(of_stepper_, {.pass = pass, .step = step}, std::move(payload));
@@ -267,7 +266,6 @@ void Ghosts::apply(Lane& lane, std::size_t link, halo::Ledger& ledger, Values* d
 }
 
 void Ghosts::fill_ghosts(Lane& lane, bool weighs) {
-  const halo::Selection core = band_.core_at(lane.transfer.occasion.step);
   std::vector<AdjointGrain::Weights> weights(weighs ? lane.duties.size() : 0);
   share_out(lane, [&](std::span<const std::size_t> links, halo::Ledger& ledger) {
     thread_local Values of_link;
@@ -276,7 +274,7 @@ void Ghosts::fill_ghosts(Lane& lane, bool weighs) {
       of_link.clear();
       lane.duties[link].replays ? replay(lane, link, ledger, departures)
                                 : apply(lane, link, ledger, departures);
-      if (weighs) weights[link] = grain_.weigh(lane.payload, core, ghost_routes(link), departures);
+      if (weighs) weights[link] = grain_.weigh(lane.payload, ghost_routes(link), departures);
     }
   });
   if (weighs) weights_[lane.transfer.occasion.step] = std::move(weights);

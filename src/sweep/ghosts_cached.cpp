@@ -68,7 +68,6 @@ std::uint64_t Ghosts::hash_of_sleep(std::size_t link) const {
   std::uint64_t hash = 0;
   for (int step = 0; step < problem_.steps && band_.changes_at(step); step += band::period_steps) {
     hash += of_stepper_.is_asleep(link, band_.awake_at(step)) ? mix(step + 1) : 0;
-    hash += of_stepper_.is_asleep(link, band_.core_at(step)) ? mix(step + 2) : 0;
   }
   return hash;
 }

@@ -58,7 +58,7 @@ const halo::Route& GradientParts::route() {
 }
 
 halo::Selection GradientParts::tiles_of(int first, int end) const {
-  return band_.core_in(first * problem_.round_steps, end * problem_.round_steps);
+  return band_.awake_in(first * problem_.round_steps, end * problem_.round_steps);
 }
 
 void GradientParts::for_each_run(const halo::Selection& tiles, const auto& visit) {

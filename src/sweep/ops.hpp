@@ -88,14 +88,11 @@ struct Forward {
   bool coarse = false;  ///< Whether it saves nothing, as on the coarse grid.
   bool shown = false;   ///< Whether its readouts are handed out before its Reverse.
   model::BandWidth width;
-  /// Unless it is 0, the pass stops at this step, with the readout so far. The next Forward then
-  /// `goes_on` with it, and tells only where that stops, and whether the beat has become far.
-  int stops_at = 0;
-  bool goes_on = false;
+  int stops_at = 0;    ///< Unless it is 0, the pass stops at this step, with the readout so far.
   bool films = false;  ///< Whether it writes the beat's frames, and hands over their digest.
   Names reused;        ///< Earlier beats' registers that a save has, so they must not have changed.
   ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases, coarse,
-               shown, width, stops_at, goes_on, films, reused)
+               shown, width, stops_at, films, reused)
 };
 
 /// Sums: each team's model::BeatSums, in turn.
@@ -135,8 +132,8 @@ struct Reverse {
   /// Whether a wide adjoint is to be plain.
   bool plain = false;
   bool by_halves = false;  ///< Only if no block lacks its midpoints: see midpoints.hpp.
-  std::optional<model::Reach> reach_of_kinks;  ///< With one, BandTotals get the pull's kinks.
-  bool keeps_remainders = false;               ///< Of the gradients, which only a wide adjoint can.
+  std::optional<double> reach_of_kinks;  ///< With one, BandTotals get the pull's kinks.
+  bool keeps_remainders = false;         ///< Of the gradients, which only a wide adjoint can.
   /// A parameter of the tissue that gets a gradient too, though it is not differentiated.
   std::optional<std::string> gauged;
   ADHEX_FIELDS(pull, scale, plain, by_halves, reach_of_kinks, keeps_remainders, gauged)
@@ -451,13 +448,12 @@ struct BandTotals {
   double resistivity = 0;
   double amplification = 1;      ///< The largest model::BandRule::amplification().
   model::Risk risk = 0;          ///< The sum of model::BandRule::risk().
-  int far_step = 0;              ///< As in its model::BandWidth.
   bool lacks_midpoints = false;  ///< Some block has not kept them.
   model::Kinks kinks;            ///< A Reverse gives these and the leak, and nothing else.
   ExactSum leak;                 ///< This and the next are those of a model::Leak.
   double peak_of_leak = 0;
   ADHEX_FIELDS(awake, all, failures, shares, blown_up, conductivity, resistivity, amplification,
-               risk, far_step, lacks_midpoints, kinks, leak, peak_of_leak)
+               risk, lacks_midpoints, kinks, leak, peak_of_leak)
 
   void add(const BandTotals& other) {
     awake += other.awake;
@@ -469,7 +465,6 @@ struct BandTotals {
     resistivity = std::max(resistivity, other.resistivity);
     amplification = std::max(amplification, other.amplification);
     risk += other.risk;
-    far_step = std::max(far_step, other.far_step);
     kinks.add(other.kinks);
     leak.add(other.leak);
     peak_of_leak = std::max(peak_of_leak, other.peak_of_leak);

@@ -53,8 +53,7 @@ void Passes::count(Pass pass, int round) {
                                     : round < 2 * problem_.rounds() - op_.from.tick);
   const model::Round steps = steps_of(round);
   const int step = steps.first_step;
-  context_.spent.cell_steps +=
-      (pass == Pass::reverse ? band_.core_cells(step) : band_.awake_cells(step)) * steps.steps;
+  context_.spent.cell_steps += band_.awake_cells(step) * steps.steps;
   if (op_.coarse) return;
   context_.spent.dense_cell_steps += cells_.owned_count() * steps.steps;
   if (const auto& observe = round_observer()) {
@@ -69,7 +68,6 @@ BandTotals Passes::band_totals(BlockId block) const {
                     .blown_up = blew_up_ ? 1U : 0U,
                     .amplification = band_.amplification(),
                     .risk = band_.risk(),
-                    .far_step = band_.far_step(),
                     .lacks_midpoints = !midpoints_.are_wanted()};
   for (int step = 0; step < problem_.steps; step += band::period_steps) {
     const int steps = std::min(band::period_steps, problem_.steps - step);
@@ -86,12 +84,6 @@ BandTotals Passes::band_totals(BlockId block) const {
 
 Routine Passes::forward(Forward op) {
   const int end = op.stops_at > 0 ? op.stops_at / problem_.round_steps : problem_.rounds();
-  if (op.goes_on) {
-    const int first = std::exchange(op_.stops_at, op.stops_at) / problem_.round_steps;
-    if (op.width.is_far) band_.set_far_from(op.width.far_step);
-    co_await first_sweep(first, end);
-    co_return;
-  }
   start_beat(std::move(op));
   if (op_.from.tick > 0) co_await saver_.restore_samples();
   if (op_.from.tick > problem_.rounds()) ends_.restore(std::exchange(beat_.final_states, {}));
@@ -268,8 +260,8 @@ bool Passes::weighs() const {
          model::may_round_adjoint(problem_, problem_.beats[op_.beat]);
 }
 
-halo::Payload Passes::core_part(model::Vector vector, int round) {
-  halo::Payload payload{.tiles = band_.core_at(steps_of(round).first_step)};
+halo::Payload Passes::awake_part(model::Vector vector, int round) {
+  halo::Payload payload{.tiles = band_.awake_at(steps_of(round).first_step)};
   stepper_.state().append_to(payload, vector);
   return payload;
 }
@@ -336,8 +328,8 @@ void Passes::advance(std::vector<Sample>* samples) {
   const auto taped = action_->kind == Kind::record ? model::Taped::yes : model::Taped::no;
   if (round % schedule::fold_rounds == 0 && round > 0 && weighs()) {
     context_.timed(&Spent::saving, [&] {
-      const halo::Payload state = core_part(model::Vector::state, round);
-      fold_weights_[round] = ghosts_.grain().weigh(state, state.tiles, owned_route());
+      const halo::Payload state = awake_part(model::Vector::state, round);
+      fold_weights_[round] = ghosts_.grain().weigh(state, owned_route());
     });
   }
   context_.timed(samples != nullptr ? &Spent::computing : &Spent::recomputing, [&] {

@@ -89,7 +89,7 @@ class Passes {
   /// Whether the state of the next round of `action_` is needed to round its adjoint.
   bool weighs() const;
   /// A vector's owned cells in the tiles that the reverse pass takes in `round`.
-  halo::Payload core_part(model::Vector vector, int round);
+  halo::Payload awake_part(model::Vector vector, int round);
   AdjointGrain::RouteOf owned_route() const;
   /// Ends the scatter-add of `round`, and after a fold rounds the adjoint that a save would hold.
   Routine finish_reversal(int round);

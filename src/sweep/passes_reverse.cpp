@@ -20,7 +20,7 @@ Routine Passes::finish_reversal(int round) {
   const auto weights = fold_weights_.extract(round);
   if (!weights) co_return;
   context_.timed(&Spent::saving, [&] {
-    ghosts_.grain().round(core_part(model::Vector::adjoint, round), owned_route(),
+    ghosts_.grain().round(awake_part(model::Vector::adjoint, round), owned_route(),
                           weights.mapped());
   });
 }

@@ -53,7 +53,7 @@ class Snapshots {
     return band_.carried_to(round * problem_.round_steps);
   }
   halo::Selection adjoint_at(int round) const {
-    return band_.core_at(round * problem_.round_steps - 1);
+    return band_.awake_at(round * problem_.round_steps - 1);
   }
   std::uint64_t hash(int round);
   Copy read(model::Vector vector, const halo::Selection& tiles);

@@ -1,4 +1,4 @@
-"""The band is narrower far from a fit.
+"""Far from a fit the band is the same as near one, and keeps the bound.
 
 ADHEX_STEADY=FIRST-LAST asks for other seeds.
 """
@@ -8,7 +8,16 @@ import os
 import numpy as np
 import pytest
 from random_hearts import CELLS
-from test_sleeping import SIZE, Run, command, dense, error, near_dense, strip
+from test_sleeping import (
+    SIZE,
+    Run,
+    command,
+    dense,
+    error,
+    near_dense,
+    runs_once_with_dense_bits,
+    strip,
+)
 
 FIRST, LAST = map(int, os.environ.get("ADHEX_STEADY", "0-7").split("-"))
 
@@ -24,13 +33,10 @@ def sheet():
     return strip(time={"steps": 2000}, tissue={"fibres": [3, 1, 0]})
 
 
-def test_only_large_residuals_narrow_it_further_and_the_gradient_stays_exact(tmp_path):
-    usual = Run(tmp_path, sheet()).share
-    noise = np.random.default_rng(0).normal(size=sheet()["grid"]["shape"])
-    assert near_dense(tmp_path, recorded(tmp_path, sheet(), lambda _: noise)).share == usual
+def test_large_residuals_leave_the_band_as_it_is(tmp_path):
     far = recorded(tmp_path, sheet(), lambda times: times / 5)
-    run, reference = near_dense(tmp_path, far), Run(tmp_path, far, "--reference")
-    assert reference.share == run.share < 0.9 * usual
+    run, reference = runs_once_with_dense_bits(tmp_path, far), Run(tmp_path, far, "--reference")
+    assert reference.share == run.share == Run(tmp_path, sheet()).share
     for name, values in reference.arrays.items():
         assert error(run.arrays[name], values) <= 1e-12, name
     command("verify", tmp_path, far)
@@ -46,43 +52,34 @@ def holed(folder, scar=1):
     return job
 
 
-@pytest.mark.parametrize(("scar", "narrows"), [(1, True), (0.3, True), (0.05, False)])
-def test_so_they_do_with_a_mask_unless_a_scar_is_dense(scar, narrows, tmp_path):
+@pytest.mark.parametrize("scar", [1, 0.3, 0.05])
+def test_so_they_do_with_a_mask_and_a_scar(scar, tmp_path):
     job = holed(tmp_path, scar)
     usual = Run(tmp_path, job).share
     job = recorded(tmp_path, job, lambda times: times / 5)
     run = near_dense(tmp_path, job)
     assert run.info["reruns"] == 0
     assert run.share == Run(tmp_path, job, "--reference").share
-    assert run.share < 0.91 * usual if narrows else run.share == usual
+    assert run.share == usual
 
 
-def test_residuals_that_begin_later_narrow_it_from_a_later_look(tmp_path):
-    early = Run(tmp_path, recorded(tmp_path, sheet(), lambda times: times / 5)).share
-    job = recorded(tmp_path, sheet(), lambda times: np.maximum(times - 25, 0))
-    run = near_dense(tmp_path, job, "--nodes", 2, "--threads", 1)
-    assert early < run.share == Run(tmp_path, job, "--reference").share
-    assert run.share < Run(tmp_path, sheet()).share
-    command("verify", tmp_path, job)
-
-
-def test_beats_that_cancel_are_computed_again_with_the_wider_one(tmp_path):
+def test_beats_that_cancel_run_once(tmp_path):
     job = recorded(tmp_path, sheet(), lambda _: 0)
     job["beat"] = [job["beat"][0] | {"offset": offset} for offset in (3, -2.9)]
     for run in near_dense(tmp_path, job), Run(tmp_path, job, "--reference"):
         assert (run.share, run.info["dense_reruns"]) == (Run(tmp_path, sheet()).share, 0)
-        assert run.info["reruns"] == 2
+        assert run.info["reruns"] == 0
 
 
-@pytest.mark.parametrize(("fibres", "reruns"), [([1, 3, 0], 0), ([0, 1, 0], 1)])
-def test_one_conductivity_alone_runs_again_only_if_it_hardly_matters(fibres, reruns, tmp_path):
+@pytest.mark.parametrize("fibres", [[1, 3, 0], [0, 1, 0]])
+def test_one_conductivity_alone_runs_once(fibres, tmp_path):
     job = strip(time={"steps": 2000}, tissue={"fibres": fibres})
     job = recorded(tmp_path, job, lambda times: times / 5)
     alone = job | {"differentiate": ["sigma_l"]}
     both = Run(tmp_path, job | {"differentiate": ["sigma_l", "sigma_t"]})
     for run in near_dense(tmp_path, alone), Run(tmp_path, alone, "--reference"):
         assert run.share == both.share
-        assert (run.info["reruns"], run.info["dense_reruns"]) == (reruns, 0)
+        assert run.info["reruns"] == 0
         assert set(run.arrays) == set(both.arrays) - {"grad_sigma_t"}
     command("verify", tmp_path, alone)
 
@@ -187,3 +184,40 @@ def test_a_front_that_stalls_at_necks_keeps_the_bound(
         "beat": [{"stimulus": [stimulus]}],
     }
     near_dense(tmp_path, recorded(tmp_path, job, lambda times: 4.5 + times / 5))
+
+
+def test_so_does_one_that_stalls_where_the_fibres_turn(tmp_path):
+    x = np.arange(103).reshape(-1, 1, 1)
+    across = (x >= 34) & (x <= 72)
+    np.save(tmp_path / "fibres.npy", np.stack([~across, across, 0 * x], -1) * 1.0)
+    source = {"center": [0, 0, 0], "radius": 1.5, "duration": 2, "amplitude": 0.6, "pinned": False}
+    cells = {"tau_out": 4.7397, "tau_close": 102.25, "v_gate": 0.19624, "gate_width": 0.15949}
+    job = {
+        "accept": ["all"],
+        "grid": {"shape": x.shape, "spacing": 0.1},
+        "time": {"dt": 0.011647, "steps": 5000},
+        "model": cells | {"threshold": 0.39788},
+        "tissue": {"sigma_l": 0.3, "sigma_t": 0.019882, "fibres": "fibres.npy"},
+        "beat": [{"stimulus": [source]}],
+    }
+    points = (x >= 77) | ((x < 45) & (x % 4 == 0))
+    job = recorded(tmp_path, job, lambda times: np.where(points, -0.176 * times - 2.11, np.nan))
+    near_dense(tmp_path, job)
+
+
+@pytest.mark.parametrize("scar", [0.0049, 0.0051])
+def test_after_a_long_wait_at_a_scar_no_equal_bits_are_falsely_claimed(scar, tmp_path):
+    x = np.arange(114).reshape(-1, 1, 1)
+    np.save(tmp_path / "sigma.npy", np.where((x >= 38) & (x < 40), scar, 0.3))
+    np.save(tmp_path / "times.npy", x / 3)
+    stimulus = {"lo": [0, 0, 0], "hi": [1.5, 0, 0], "duration": 2, "amplitude": 0.6}
+    job = {
+        "kind": "gradient",
+        "accept": ["all"],
+        "differentiate": ["sigma_l"],
+        "grid": {"shape": x.shape, "spacing": 0.1},
+        "time": {"dt": 0.01, "steps": 5200},
+        "tissue": {"sigma_l": "sigma.npy", "sigma_t": "sigma.npy"},
+        "beat": [{"stimulus": [stimulus], "observed": "times.npy"}],
+    }
+    assert command("verify", tmp_path, job)["passed"]

@@ -288,15 +288,15 @@ TEST(Band, ASmallGradientIsComputedAgainDenselyThoughNodesCrash) {
 }
 
 // The leak is summed over the reverse pass, so each save there must hold its part.
-TEST(Band, ACoreThatLosesTooMuchIsGivenUpThoughNodesCrash) {
+TEST(Band, OneThatLeaksTooMuchIsGivenUpThoughNodesCrash) {
   Rig usual(cut(bar({5, 2, 1})), 2);
   usual.run();
   ASSERT_TRUE(usual.outcome);
-  EXPECT_EQ(usual.outcome->other_reruns, 0U);
-  const PlantBug plant("core-is-narrow");
+  EXPECT_EQ(usual.outcome->dense_reruns, 0U);
+  const PlantBug plant("band-is-narrow");
   const Outcome first = outcome_of(bar({5, 2, 1}));
-  EXPECT_EQ(first.other_reruns, 1U);
-  EXPECT_EQ(first.dense_reruns, 0U);
+  EXPECT_EQ(first.dense_reruns, 1U);
+  EXPECT_GT(first.estimates.at(0).leak, 1);
   Rig rig(cut(bar({5, 2, 1})), 4);
   for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
     rig.assign();
@@ -306,39 +306,6 @@ TEST(Band, ACoreThatLosesTooMuchIsGivenUpThoughNodesCrash) {
   EXPECT_EQ(rig.outcome->digest, first.digest);
   EXPECT_EQ(rig.outcome->receipt, first.receipt);
   EXPECT_LT(relative_error(rig.output("grad_sigma_l"), usual.output("grad_sigma_l")), 1e-12);
-}
-
-/// Its parameter is the ms from which the beats seem far from a fit.
-class FarBeats : public ::testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(Band, FarBeats, ::testing::Values(1, 23));
-
-// The two beats may pause side by side while their residuals are looked at.
-TEST_P(FarBeats, KeepTheirEdgesInASave) {
-  const Scene scene{.grid = {{157, 16, 3}, {0.25, 0.27, 0.23}},
-                    .blocks = {5, 1, 1},
-                    .round_steps = 4,
-                    .steps = GetParam() > 1 ? 1900 : 1500,
-                    .beats = 2,
-                    .resources = {.save_every = 60},
-                    .sleeps = true};
-  const auto seeming = [&](bool is_far) {
-    const PlantBug plant("beat-seems-far", is_far ? GetParam() : 0);
-    return outcome_of(scene);
-  };
-  const Outcome first = seeming(true);
-  EXPECT_LT(first.computed_share(), 0.97 * seeming(false).computed_share());
-  const PlantBug plant("beat-seems-far", GetParam());
-  for (const int teams : {1, 2}) {
-    Rig rig(cut(scene), 4);
-    rig.teams = teams;
-    for (Epoch epoch = 1; !rig.outcome && !rig.refusal; ++epoch) {
-      rig.assign();
-      rig.run([&] { return rig.progress && rig.progress->epoch == epoch; });
-    }
-    ASSERT_TRUE(rig.outcome) << rig.refusal.value_or("");
-    EXPECT_EQ(rig.outcome->digest, first.digest);
-    EXPECT_EQ(rig.outcome->receipt, first.receipt);
-  }
 }
 
 TEST(Band, ABeatWhosePremiseFailsIsRunAgainDenselyThoughNodesCrash) {

@@ -73,7 +73,6 @@ void expect_the_calm_outcome(std::uint64_t seed) {
     if (!scene.sleeps && storm.below(2) == 0)
       beat.frames = {0, storm.below(scene.steps), scene.steps};
   }
-  const PlantBug plant("beat-seems-far", 1);
   Rig calm(job, 1);
   calm.run();
   ASSERT_TRUE(calm.outcome) << calm.refusal.value_or("");

@@ -121,16 +121,4 @@ Passage passage_of(const Problem& problem, std::span<const ExactSum> sums, doubl
   return passage;
 }
 
-Passage passage_so_far(const Problem& problem, std::span<const ExactSum> sums, bool fits_offset) {
-  double weight = 0;
-  double residual = 0;
-  for (std::size_t bin = 0; bin < bins; ++bin) {
-    weight += sums[weights + bin].value();
-    residual += sums[residuals + bin].value();
-  }
-  std::vector<ExactSum> reached(sums.begin(), sums.end());
-  reached[all_weights] = ExactSum(weight);
-  return passage_of(problem, reached, fits_offset ? -residual / weight : 0);
-}
-
 }  // namespace adhex::model

@@ -64,20 +64,18 @@ struct Passage {
   /// As `delays`, with the magnitude of the sum of the weighted residuals that lie beyond.
   double pull = 0;
   PathSizes paths;  ///< If the tissue may hide some. A beat with a cotangent has only these.
-  double amplification = 1;     ///< The largest BandRule::amplification(). Any beat has it.
-  bool is_far = false;          ///< As in its BandWidth,
-  int far_step = 0;             ///< and so is this.
+  double amplification = 1;  ///< The largest BandRule::amplification(). Any beat has it.
+  bool was_far = false;      ///< These two only keep their places in stored jobs.
+  int former_step = 0;
   bool has_dense_bits = false;  ///< See equal_bits.hpp. Any beat that slept has it.
   Kinks kinks;                  ///< Any beat has them, once its reverse pass has ended.
-  Leak leak;                    ///< Likewise, if it had a core.
+  Leak leak;                    ///< Likewise.
   ADHEX_FIELDS(delays, squared_delays, largest_delay, latest, squared_weights, twin_weights,
-               residual, pull, paths, amplification, is_far, kinks, has_dense_bits, far_step, leak)
+               residual, pull, paths, amplification, was_far, kinks, has_dense_bits, former_step,
+               leak)
 };
 
 /// From all blocks' sums. `shift` is added to each residual.
 Passage passage_of(const Problem& problem, std::span<const ExactSum> sums, double shift);
-/// The same for a front that is still on its way, as if only the points that it has reached
-/// counted.
-Passage passage_so_far(const Problem& problem, std::span<const ExactSum> sums, bool fits_offset);
 
 }  // namespace adhex::model

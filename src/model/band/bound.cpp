@@ -28,10 +28,7 @@ constexpr double margin_of_own_bits = 5;  ///< On a path, for what a cell's own 
 constexpr double margin_of_lead = 3;      ///< and for what that of all others does.
 /// Of the slopes' estimate, where only the adjoint rounds otherwise. That error was a 250th of it.
 constexpr double share_of_adjoint = 1.0 / 32;
-// A drift is known at its worst, and is no random number. It needs less of a margin.
-constexpr double drift_in_sum = 0.6;
-constexpr double drift_in_peak = 0.6;
-// A leak is measured in each run: see journal/band-core.md.
+// A leak is measured in each run: see journal/measured-band.md.
 constexpr double leak_in_sum = 10;
 constexpr double leak_in_peak = 3;
 
@@ -112,70 +109,19 @@ double peak_of(const Gauges& gauges, const std::string& array) {
   return gauges.gradients.at(array).peak * (is_weighed ? gauges.tissue.at(array).least : 1);
 }
 
-/// The relative error that the drift of a band's far edges gives to an array. It adds a smooth
-/// residual. The adjoint also drifts, by as much for every e-fold by which the voltage falls ahead
-/// of the front, since a front that came later would be further from the edge. A core's leak has
-/// measured that. What is left then is that each time's slopes change with its place in its step,
-/// which many points even out.
-double error_of_drift(const Problem& problem, const Gauges& gauges, const Passage& passage,
-                      const std::string& array) {
-  constexpr double folds_in_an_upstroke = 0.4;
-  constexpr double least_unevenness = 0.1;
-  if (!passage.is_far) return 0;
-  const double uneven = std::sqrt(passage.squared_weights + passage.twin_weights);
-  const double unmeasured = passage.leak.sum > 0 ? std::clamp(uneven, least_unevenness, 1.0) : 1;
-  const GradientSize& size = gauges.gradients.at(array);
-  // A front that waits somewhere is as sensitive as if it had travelled for longer.
-  const double sensitivity =
-      passage.amplification * std::max(passage.paths.delays / (problem.steps * problem.dt), 1.0);
-  const double lead = sensitivity * share_of_far_delay(problem, gauges.tissue) * far_delay *
-                      (upstroke_of(problem) + unmeasured * folds_in_an_upstroke * passage.residual);
-  const double in_bins = part_of_delays(gauges, array) *
-                         std::max(drift_in_sum * passage.delays / size.weighed_sum,
-                                  drift_in_peak * passage.largest_delay / size.weighed_peak);
-  const double on_paths =
-      array == sources_name
-          ? 0
-          : drift_in_peak * passage.paths.largest_delay[kind_of(array)] / peak_of(gauges, array);
-  return lead * std::max(in_bins, on_paths);
-}
-
-/// The relative error of an array, from what the reverse pass lost at the edges of a core. That is
-/// a share of the adjoint, so all arrays have about the conductivities' error.
+/// The relative error of an array, from what the band's edges lost. The error need not lie where
+/// the array's own entries do, so it is compared with that array alone.
 double error_of_leak(const Gauges& gauges, const Leak& leak, const std::string& array) {
   if (leak.sum == 0) return 0;
   const GradientSize& own = gauges.gradients.at(array);
-  const GradientSize whole = both_conductivities(gauges).value_or(own);
-  const double shared = std::max(leak_in_sum * leak.sum / whole.weighed_sum,
-                                 leak_in_peak * leak.peak / whole.weighed_peak);
-  // One that hardly matters has a little more, since its terms cancel.
-  const double faintness = std::max(whole.weighed_sum / own.weighed_sum, 1.0);
-  // The error may lie where the parameter is least, which the largest entry need not.
-  const double unweighed = gauges.tissue.contains(array)
-                               ? own.weighed_peak / (own.peak * gauges.tissue.at(array).least)
-                               : 1;
-  return shared * std::sqrt(std::sqrt(faintness)) * unweighed;
+  // It may lie where the parameter is least, which the largest entry need not.
+  const double least = gauges.tissue.contains(array) ? gauges.tissue.at(array).least : 0;
+  return std::max(leak_in_sum * leak.sum / own.weighed_sum,
+                  leak_in_peak * leak.peak / (least > 0 ? least * own.peak : own.weighed_peak));
 }
 
 /// ms by which a band's edges may move a time, at the least tolerance.
-double greatest_drift(const Problem& problem, bool is_far) {
-  constexpr double margin = 2;
-  constexpr double share_of_usual_band = 0.02;
-  return margin * (is_far ? 1 : share_of_usual_band) * far_delay * upstroke_of(problem);
-}
-
-/// With the drift of a whole run from its start.
-Reach even_reach(const Problem& problem, bool is_far, double amplification) {
-  constexpr double bits_of_a_time = 4;
-  // A cell that waits for long may be off by more than its front. So the reach is as wide as it can
-  // be while only this share of all jobs has a crossing in it.
-  constexpr double needless_reruns = 0.002;
-  const double duration = problem.steps * problem.dt;
-  return {.least = needless_reruns / 2 * problem.dt / static_cast<double>(tissue_cells(problem)),
-          .most = problem.tolerance * duration,
-          .at_first = amplification * (slack_of(problem) * greatest_drift(problem, is_far) +
-                                       bits_of_a_time * last_bit * duration)};
-}
+double greatest_drift(const Problem& problem) { return 1.4e-14 * upstroke_of(problem); }
 
 /// The relative error of an array, if all these crossings lie in another step in the dense run. A
 /// time's slopes then change as the voltage's rise does from one step to the next. They add up to
@@ -304,6 +250,32 @@ double error_of_summed_times(const Gauges& gauges) {
   return noise > 0 ? margin_of_loss * last_bit * noise / std::abs(gauges.loss) : 0;
 }
 
+/// Whether an array that is 0 in all tissue that was computed is 0 in the rest too.
+bool is_zero_beyond(const Problem& problem, const Gauges& gauges, const std::string& array) {
+  const auto tissue = std::span(problem.parameters).first(tissue_parameters);
+  const auto is_given = [](const Parameter& each) { return each.uniform.has_value(); };
+  const auto is_straight = [&](const Parameter& each) {
+    return !is_fibre(each.name) || is_given(each);
+  };
+  const auto is_paced_once = [](const Beat& beat) { return beat.stimuli.size() == 1; };
+  const auto loses_nothing = [](const SleepingBeat& beat) {
+    return !beat.has_edges ||
+           beat.cotangent_times + beat.passage.residual + beat.passage.leak.sum == 0;
+  };
+  if (std::ranges::all_of(gauges.beats, loses_nothing)) return true;
+  if (array == sources_name) return true;  // Its cells wake with it.
+  const ParameterSize& along = gauges.tissue.at("sigma_l");
+  const ParameterSize& across = gauges.tissue.at("sigma_t");
+  const bool is_isotropic = along.least == across.least && along.largest == across.largest;
+  if (!is_conductivity(array) && is_isotropic) return true;
+  const Grid& grid = problem.grid;
+  const bool is_a_cable = int{grid.thin(0)} + int{grid.thin(1)} + int{grid.thin(2)} >= 2;
+  if (is_a_cable) return std::ranges::all_of(tissue, is_straight);
+  // A plane front stays one.
+  return std::ranges::all_of(tissue, is_given) && !has_gaps(problem) &&
+         std::ranges::all_of(problem.beats, is_paced_once);
+}
+
 /// For each beat, how many are paced as it is. They have the same errors, while those of others are
 /// independent. Any two regions count as the same.
 Values beats_paced_alike(const Problem& problem) {
@@ -326,12 +298,11 @@ Estimate estimate_of(const Problem& problem, const Gauges& gauges, const std::st
   double squares = 0;
   double hidden = 0;
   double slopes = 0;
-  double drift = 0;
   double kinks = 0;
   double leak = 0;
   for (const SleepingBeat& beat : gauges.beats) {
     slopes += last_bit * (beat.passage.amplification - 1);
-    leak += error_of_leak(gauges, beat.passage.leak, array);
+    if (beat.has_edges) leak += error_of_leak(gauges, beat.passage.leak, array);
     if (beat.passage.has_dense_bits) {
       slopes += share_of_adjoint * error_of_slopes(problem, gauges, beat, array) / size.weighed_sum;
       continue;
@@ -340,7 +311,6 @@ Estimate estimate_of(const Problem& problem, const Gauges& gauges, const std::st
     hidden += alike[beat.number] * squared(error_on_paths(problem, gauges, beat, array));
     slopes += std::max(error_of_slopes(problem, gauges, beat, array) / size.weighed_sum,
                        error_of_slowest(problem, beat.passage.kinks, size));
-    drift += error_of_drift(problem, gauges, beat.passage, array);
     kinks += error_of_kinks(problem, gauges, beat.passage.kinks, size);
   }
   const double bound = dense_bound(problem, gauges.loss);
@@ -348,7 +318,6 @@ Estimate estimate_of(const Problem& problem, const Gauges& gauges, const std::st
   return {.array = array,
           .rounding = scale * std::sqrt(std::max(squares, hidden)),
           .slopes = scale * slopes,
-          .drift = scale * drift,
           .kinks = kinks / bound,
           .leak = leak / bound};
 }
@@ -375,31 +344,23 @@ double dense_bound(const Problem& problem, double loss) {
 }
 
 double slack_of(const Problem& problem) {
-  constexpr double crossings_in_reach = 0.005;
+  constexpr double crossings_in_reach = 1e-4;
   const double between = problem.steps * problem.dt / static_cast<double>(tissue_cells(problem));
-  const double most = crossings_in_reach * between / greatest_drift(problem, true);
+  const double most = crossings_in_reach * between / greatest_drift(problem);
   return std::min(exp(0.8 * log(problem.tolerance / least_tolerance)), std::max(most, 1.0));
 }
 
-double reach_of_kinks(const Problem& problem, bool is_far) {
-  return even_reach(problem, is_far, 1).at(0);
-}
-
-Reach reach_of_kinks(const Problem& problem, const Beat& beat, int far_step, double amplification) {
-  // Cells that amplify so little have fired within half as many upstrokes of their stimulus's end.
-  constexpr double brief_lingering = 4;
-  constexpr double upstrokes_to_settle = 30;
-  Reach reach = even_reach(problem, false, amplification);
-  if (far_step == 0) return reach;
-  reach.grows_from = far_step * problem.dt;
-  const bool have_settled = std::ranges::all_of(beat.stimuli, [&](const Stimulus& stimulus) {
-    return (far_step - stimulus.end_step) * problem.dt >=
-           upstrokes_to_settle * upstroke_of(problem);
-  });
-  const double of_drift = have_settled && amplification <= brief_lingering ? 1 : amplification;
-  reach.growth =
-      of_drift * slack_of(problem) * greatest_drift(problem, true) / (problem.steps * problem.dt);
-  return reach;
+double reach_of_kinks(const Problem& problem, double amplification) {
+  constexpr double bits_of_a_time = 4;
+  // A cell that waits for long may be off by more than its front. So the reach is as wide as it can
+  // be while only this share of all jobs has a crossing in it.
+  constexpr double needless_reruns = 0.002;
+  const double duration = problem.steps * problem.dt;
+  const double least =
+      needless_reruns / 2 * problem.dt / static_cast<double>(tissue_cells(problem));
+  const double off =
+      slack_of(problem) * greatest_drift(problem) + bits_of_a_time * last_bit * duration;
+  return std::min(std::max(amplification * off, least), problem.tolerance * duration);
 }
 
 bool has_passage(const Beat& beat) {
@@ -445,17 +406,8 @@ bool may_hide_paths(const Problem& problem, const TissueSizes& tissue) {
          cell_widths(problem, tissue).coarsest > most_widths;
 }
 
-double share_of_far_delay(const Problem& problem, const TissueSizes& tissue) {
-  return may_hide_paths(problem, tissue) ? 0.25 : 1;
-}
-
-bool must_run_densely(const Problem& problem, const BandWidth& width, Passage& passage,
-                      double residual) {
-  if (std::isfinite(passage.amplification) && !is_too_near_a_fit(problem, passage, residual))
-    return false;
-  if (!passage.is_far || width.resting_rim == 0) return true;
-  passage.amplification = INFINITY;
-  return false;
+bool must_run_densely(const Problem& problem, const Passage& passage, double residual) {
+  return !std::isfinite(passage.amplification) || is_too_near_a_fit(problem, passage, residual);
 }
 
 const Parameter* second_conductivity(const Problem& problem) {
@@ -473,15 +425,14 @@ const Parameter* second_conductivity(const Problem& problem) {
 }
 
 Estimate worst_estimate(const Problem& problem, const Gauges& gauges) {
-  const auto has_failed = [](const SleepingBeat& beat) {
-    return std::isinf(beat.passage.amplification);
-  };
-  if (std::ranges::any_of(gauges.beats, has_failed)) return {"loss", INFINITY};
   const Values alike = beats_paced_alike(problem);
   Estimate worst{"loss", slack_of(problem) * error_of_summed_times(gauges) /
                              dense_bound(problem, gauges.loss)};
   for (const auto& [array, size] : gauges.gradients) {
-    if (size.weighed_sum == 0) continue;
+    if (size.weighed_sum == 0) {
+      if (is_zero_beyond(problem, gauges, array)) continue;
+      return {.array = array, .leak = INFINITY};
+    }
     const Estimate estimate = estimate_of(problem, gauges, array, alike);
     if (std::isnan(estimate.total())) return {array, INFINITY};
     if (estimate.total() > worst.total()) worst = estimate;
@@ -495,19 +446,6 @@ std::string describe(const Estimate& estimate) {
     terms.push_back(fmt::format("{} {:.2g}", name, share));
   return fmt::format("{} may be off by {:.2g} of its bound ({})", estimate.array, estimate.total(),
                      fmt::join(terms, ", "));
-}
-
-Care care_needed(const Problem& problem, Gauges gauges) {
-  if (worst_estimate(problem, gauges).total() <= 1) return Care::least;
-  for (SleepingBeat& beat : gauges.beats) {
-    beat.passage.leak = {};
-    if (!beat.passage.is_far) continue;
-    beat.passage.kinks.count = 0;  // The usual band's reach is shorter.
-    beat.passage.has_dense_bits = gauges.aims_at_equal_bits;
-    if (std::isinf(beat.passage.amplification)) beat.passage.amplification = 1;
-    beat.passage.is_far = false;
-  }
-  return worst_estimate(problem, gauges).total() <= 1 ? Care::usual : Care::dense;
 }
 
 }  // namespace adhex::model

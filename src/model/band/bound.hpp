@@ -1,7 +1,7 @@
 // Whether a gradient that slept is within its bound of the dense run's.
 //
 // A beat that has kept the dense run's bits (see equal_bits.hpp) differs only in how its adjoint
-// rounds, which shows where terms cancel.
+// rounds, which shows where terms cancel, and in what it leaks: see leak.hpp.
 //
 // In any other, what the band leaves out hardly moves a time. But it flips a last bit somewhere,
 // and from then on the two runs round differently. Each cell that the front passes then changes its
@@ -35,14 +35,9 @@ double dense_bound(const Problem& problem, double loss);
 /// is likely to lie within their reach of the run's end.
 double slack_of(const Problem& problem);
 
-/// The most upstrokes by which a band's far edges delay a front, at the least tolerance.
-inline constexpr double far_delay = 3.5e-13;
-
-/// ms. A crossing this near to a step's end may lie beyond it in the dense run: see kinks.hpp. It
-/// holds for any crossing of any beat.
-double reach_of_kinks(const Problem& problem, bool is_far);
-/// The same for each crossing of this beat. The last two are as in its Passage.
-Reach reach_of_kinks(const Problem& problem, const Beat& beat, int far_step, double amplification);
+/// ms. A crossing this near to a step's end may lie beyond it in the dense run: see kinks.hpp. The
+/// `amplification` is as in a Passage.
+double reach_of_kinks(const Problem& problem, double amplification = 1);
 
 /// Whether the beat has recorded times, and so a Passage.
 bool has_passage(const Beat& beat);
@@ -72,15 +67,9 @@ double contrast_of(const TissueSizes& tissue);
 /// Whether it has gaps, scars or coarse cells, so that its beats need their Paths.
 bool may_hide_paths(const Problem& problem, const TissueSizes& tissue);
 
-/// The part of far_delay that the far edges are set for. The estimates are cruder on hidden paths.
-double share_of_far_delay(const Problem& problem, const TissueSizes& tissue);
-
 /// After a forward pass that slept: whether the map or the loss could pass its bound, or the
-/// gradient will more likely than not. `residual` is the RMS over all points, in ms. If the usual
-/// band would mend that, the passage gets an infinite amplification instead, which care_needed()
-/// acts on.
-bool must_run_densely(const Problem& problem, const BandWidth& width, Passage& passage,
-                      double residual);
+/// gradient will more likely than not. `residual` is the RMS over all points, in ms.
+bool must_run_densely(const Problem& problem, const Passage& passage, double residual);
 
 /// Of the magnitudes of one array's entries.
 struct GradientSize {
@@ -99,6 +88,7 @@ struct SleepingBeat {
   int number = 0;
   Passage passage;
   double unactivated = 0;  ///< Cells.
+  bool has_edges = true;   ///< Whether any tile was ever left out.
   /// The sum and the largest of the cells' |cotangent * time|.
   double cotangent_times = 0;
   double largest_term = 0;
@@ -115,25 +105,12 @@ struct Gauges {
   std::vector<SleepingBeat> beats;
   double cells = 0;
   TissueSizes tissue;
-  bool aims_at_equal_bits = false;                  ///< Whether the usual band does.
   std::map<std::string, GradientSize> gradients;    ///< By array_of().
   std::optional<GradientSize> second_conductivity;  ///< It need not be within any bound.
 };
 
-/// That of the array which may be furthest off.
+/// That of the array which may be furthest off. Over a total of 1, the gradient is computed again
+/// densely.
 Estimate worst_estimate(const Problem& problem, const Gauges& gauges);
-
-/// With which band a gradient is computed.
-enum class Care : std::uint8_t {
-  /// The reverse pass takes only the band's core, and a beat that is far from a fit has the far
-  /// edges: see width.hpp.
-  least,
-  usual,
-  dense,
-};
-
-/// Care::least if the gradient that was gauged is within its bound. If not, it is computed again
-/// with this care, which is more than it had.
-Care care_needed(const Problem& problem, Gauges gauges);
 
 }  // namespace adhex::model

@@ -23,17 +23,22 @@ constexpr double folds_of_a_stall = 4;
 constexpr double spare_folds = 9.2;
 /// Of the tail. They screen a front that stalls as well as the declared lengths do.
 constexpr double least_folds = 30;
-/// With these, a frozen tile moves even a stalled front by no more than the far edges' drift.
-constexpr double folds_to_the_drift = 29;
 /// The share of the way from a front to the frozen tiles that must have the coarse grain.
 constexpr double coarse_share = 0.6;
 /// In upstrokes. No plateau is followed for longer.
 constexpr double longest_plateau = 2000;
 
-}  // namespace
-
+/// Of what a front at this speed leaves behind or pushes ahead, where cells damp it at this rate.
 double steepness(double speed, double damping) {
   return (speed + std::sqrt(speed * speed + 4 * damping)) / 2;
+}
+
+}  // namespace
+
+double short_folds_for_equal_bits(const Problem& problem) {
+  // A tile that freezes leaves far less in them than in smooth ones.
+  constexpr double weaker = 8;
+  return folds_to_a_flip - weaker + spare_folds + log(static_cast<double>(tissue_cells(problem)));
 }
 
 Screen::Screen(const Problem& problem)
@@ -84,12 +89,8 @@ double Screen::screening(const Pace& pace, double wait, double late) const {
   return std::max(on_the_move, standing);
 }
 
-bool Screen::keeps_drift(const BandWidth& width, double late) const {
-  return screening(width.pace, width.far.wait, late) >= folds_to_the_drift;
-}
-
 Risk Screen::risk(const BandWidth& width, double late, bool is_slow) const {
-  const double wait = width.usual.wait;
+  const double wait = width.edges.wait;
   if (late + coarse_share * wait > coarse_until_) return certain_risk;
   if (is_slow) return 0;
   const double stalled = std::min(late / (folds_of_a_stall * width.pace.fold_time), 1.0);

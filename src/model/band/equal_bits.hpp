@@ -39,8 +39,6 @@ class Screen {
 
   /// Of a crossing that came `late` ms after its deadline. No tile froze near a slow one.
   Risk risk(const BandWidth& width, double late, bool is_slow) const;
-  /// Whether the far edges have screened such a crossing well enough for their drift.
-  bool keeps_drift(const BandWidth& width, double late) const;
 
   ADHEX_FIELDS(period_, speed_, height_, cut_, grain_, tail_, cells_, plateau_.damping,
                coarse_until_)
@@ -63,7 +61,7 @@ class Screen {
   double coarse_until_;  ///< The age at which the plateau sinks under its coarse grain.
 };
 
-/// Of what a front at this speed leaves behind or pushes ahead, where cells damp it at this rate.
-double steepness(double speed, double damping);
+/// For Edges::short_folds. The front's tail is smooth, and so is no yardstick for those waves.
+double short_folds_for_equal_bits(const Problem& problem);
 
 }  // namespace adhex::model

@@ -15,7 +15,7 @@ struct Estimate {
   std::string array;    ///< A parameter's, or "loss".
   double rounding = 0;  ///< Of the times. It is infinite if a premise of the band has failed.
   double slopes = 0;    ///< The rounding of the times' slopes.
-  double drift = 0;     ///< The delay of the front by the far edges.
+  double drift = 0;     ///< Only in results up to release 0.6.0, whose band could delay a front.
   double kinks = 0;     ///< See kinks.hpp.
   double leak = 0;      ///< See leak.hpp.
   ADHEX_FIELDS(array, rounding, slopes, drift, kinks, leak)

@@ -44,13 +44,16 @@ Strides strides_in(const Box& box) {
 struct Distances {
   int gap = deepest;
   int depth = deepest;
+  int short_gap = deepest;
 };
 
 Distances relaxed(const TileRecord* tile, const Strides& strides, const Thickness& thickness) {
   Distances least;
   for (int d = 0; d < directions; ++d) {
     const int nearer = std::min(tile[strides[d]].depth, tile[-strides[d]].depth);
-    least = {std::min(least.gap, nearer), std::min(least.depth, nearer + thickness.parts[d])};
+    least = {
+        std::min(least.gap, nearer), std::min(least.depth, nearer + thickness.parts[d]),
+        std::min({least.short_gap, tile[strides[d]].short_depth, tile[-strides[d]].short_depth})};
   }
   return least;
 }
@@ -120,17 +123,16 @@ void Freezing::start(const Beat& beat, TileTable& tiles) {
 }
 
 int Freezing::head_start() const {
-  if (!width_.usual.has_wait()) return 0;
+  if (!width_.edges.has_wait()) return 0;
   return static_cast<int>(lengths_of_wait * width_.lengths * band_.lengths * parts_per_length);
 }
 
 void Freezing::give_head_starts(int period, TileTable& tiles) const {
-  const bool is_wary = width_.edges_at(period * band::period_steps).is_wary;
   const int parts = head_start();
   tiles.owned.for_each([&](Index at) {
     TileRecord& tile = tiles[at];
     if (tile.uncrossed == 0) return;
-    tile.depth = is_wary && (tile.timing.is_slow != 0 || is_overdue(tile, period)) ? 0 : parts;
+    tile.depth = tile.timing.is_slow != 0 || is_overdue(tile, period) ? 0 : parts;
   });
 }
 
@@ -151,30 +153,33 @@ double Freezing::time_between(int first, int last) const {
   return (last - first) * (band::period_steps * problem_.dt);
 }
 
-bool Freezing::is_screened(int gap, double waited, const Edges& edges) const {
+bool Freezing::is_screened(int gap, int short_gap, double waited) const {
+  if (planted("tile-freezes-early")) return true;
+  const Edges& edges = width_.edges;
+  if (planted("band-is-narrow")) return gap > 0;
   const double lengths =
       edges.lengths * width_.lengths * band_.lengths + (band_.least_speed ? depth_lag : 0);
-  return waited >= width_.wait * band_.wait &&
+  return waited >= width_.wait * band_.wait && short_gap >= edges.short_folds * parts_per_length &&
          gap - (waited >= edges.wait ? 0 : head_start()) >= lengths * parts_per_length;
 }
 
-bool Freezing::may_freeze(Index at, const TileRecord& tile, int gap, int period,
+bool Freezing::may_freeze(Index at, const TileRecord& tile, int period,
                           const Departure& departure) const {
   if (planted("tile-freezes-early")) return true;
-  const Edges& edges = width_.edges_at(period * band::period_steps);
-  return is_screened(gap, time_between(tile.busy_until, period), edges) && damping(tile) > 0 &&
-         tile.warned == band::never && is_above(least_on_plateau(tile, period), at, departure);
+  return damping(tile) > 0 && tile.warned == band::never &&
+         is_above(least_on_plateau(tile, period), at, departure);
 }
 
-bool Freezing::may_leave_core(const TileRecord& tile, int gap, int period) const {
-  return width_.core && damping(tile) > 0 &&
-         is_screened(gap, time_between(tile.busy_until, period),
-                     width_.core_at(period * band::period_steps));
+double Freezing::highest() const { return rest_ + farthest_voltage * (threshold_ - rest_); }
+
+double Freezing::spread_of(Index tile, const Departure& departure) const {
+  const Box cells = band::cells_of(tile).intersect(cells_.owned());
+  return departure(cells, rest_) + departure(cells, highest()) - (highest() - rest_);
 }
 
 /// Whether all its voltages are, and none has blown up.
 bool Freezing::is_above(double least, Index tile, const Departure& departure) const {
-  const double most = rest_ + farthest_voltage * (threshold_ - rest_);
+  const double most = highest();
   const Box cells = band::cells_of(tile).intersect(cells_.owned());
   return departure(cells, (least + most) / 2) <= (most - least) / 2;
 }
@@ -213,9 +218,12 @@ bool Freezing::decide(int period, const Departure& departure, TileTable& tiles) 
   }
   const Strides strides = strides_in(tiles.around);
   if (band_.least_speed) spread_warnings(period, strides, tiles);
+  const double most_damping = plateau_.damping.empty() ? 0 : plateau_.damping.front();
   struct Verdict {
     int depth;
+    int short_depth;
     bool holds;
+    std::optional<double> spread;
   };
   const auto has_crossed = [&](Index at) {
     return (band_.least_speed || tiles.mask[at].awake(period)) && tiles[at].cells > 0 &&
@@ -226,28 +234,32 @@ bool Freezing::decide(int period, const Departure& departure, TileTable& tiles) 
     band::Life& life = tiles.mask[at];
     std::optional<Thickness>& thickness = thicknesses_[tiles.owned.index(at)];
     if (!thickness) {
-      thickness = screening_.value().thickness(at, damping(tile));
+      thickness = screening_.value().thickness(at, damping(tile), most_damping);
       merge_into(thicknesses_parity_, fingerprint(*thickness));
     }
-    const auto [gap, depth] = relaxed(&tile, strides, *thickness);
-    band::Life& core = tiles.core[at];
-    if (core.awake(period) && may_leave_core(tile, gap, period)) core.freezes = period + 1;
+    const auto [gap, depth, short_gap] = relaxed(&tile, strides, *thickness);
+    const int short_depth = std::min(short_gap + thickness->short_parts, deepest);
     bool holds = true;
     if (!life.awake(period)) {
       holds = is_outrun(gap, damping(tile) * thickness->discount, life.freezes, period);
-    } else if (may_freeze(at, tile, gap, period, departure)) {
+    } else if (is_screened(gap, short_gap, time_between(tile.busy_until, period)) &&
+               may_freeze(at, tile, period, departure)) {
       life.freezes = period + 1;
-      if (core.awake(period)) core.freezes = period + 1;
-      if (!band_.least_speed) return Verdict{deepest, true};  // Nothing spreads through it.
+      const double spread = spread_of(at, departure);
+      // Nothing spreads through it, but what has left it must still be outrun.
+      return band_.least_speed ? Verdict{depth, short_depth, true, spread}
+                               : Verdict{deepest, deepest, true, spread};
     } else if (period % look_interval == 0 && damping(tile) > 0 &&
                period - tile.first_crossing <= greatest_age(tile) && tile.warned == band::never) {
       holds = is_above(least_excited(), at, departure);
     }
-    return Verdict{depth, holds};
+    return Verdict{depth, short_depth, holds, {}};
   };
   bool holds = true;
   for (const auto& [at, verdict] : judge_tiles(tiles.owned, has_crossed, judge)) {
     tiles[at].depth = verdict.depth;
+    tiles[at].short_depth = verdict.short_depth;
+    if (verdict.spread) tiles[at].spread = static_cast<float>(*verdict.spread);
     holds = holds && verdict.holds;
   }
   if (head_start() > 0) give_head_starts(period, tiles);

@@ -41,10 +41,10 @@ class Freezing {
   int head_start() const;
   void give_head_starts(int period, TileTable& tiles) const;
   void decide_roughly(int period, TileTable& tiles) const;
-  bool is_screened(int gap, double waited, const Edges& edges) const;
-  bool may_leave_core(const TileRecord& tile, int gap, int period) const;
-  bool may_freeze(Index at, const TileRecord& tile, int gap, int period,
-                  const Departure& departure) const;
+  bool is_screened(int gap, int short_gap, double waited) const;
+  bool may_freeze(Index at, const TileRecord& tile, int period, const Departure& departure) const;
+  double spread_of(Index tile, const Departure& departure) const;
+  double highest() const;
   bool is_above(double least, Index tile, const Departure& departure) const;
   double least_excited() const { return (rest_ + threshold_) / 2; }
   double least_on_plateau(const TileRecord& tile, int period) const;

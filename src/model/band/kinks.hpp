@@ -35,22 +35,8 @@ struct Kinks {
   }
 };
 
-/// The ms by which a time may differ from the dense run's. It grows as far edges delay the front.
-struct Reach {
-  double least = 0;
-  double most = 0;
-  double at_first = 0;
-  double grows_from = 0;  ///< ms
-  double growth = 0;
-  ADHEX_FIELDS(least, most, at_first, grows_from, growth)
-
-  double at(double time) const {
-    return std::min(std::max(at_first + growth * std::max(time - grows_from, 0.0), least), most);
-  }
-};
-
-/// Those within `reach` of a step's end. `pull` begins with d loss / d times.
+/// Those within `reach` ms of a step's end. `pull` begins with d loss / d times.
 Kinks find_kinks(std::span<const double> times, std::span<const double> rises,
-                 std::span<const double> pull, double dt, const Reach& reach);
+                 std::span<const double> pull, double dt, double reach);
 
 }  // namespace adhex::model

@@ -1,8 +1,9 @@
-// What the edges of a band's core cost a gradient: see core.hpp.
+// What the edges of a band cost a gradient, as its own reverse pass measures it.
 //
-// The adjoint at an edge, times what the voltage there gains if the front comes sooner, is a slope
-// of the loss by the front's time. It is lost like a wrong seed, and so changes the gradient in the
-// cells that the front passed before.
+// The adjoint of a voltage is the slope of the loss by it, along all ways that the grid has. So the
+// adjoint of a tile as it freezes, times the change that this leaves there, is what the freezing
+// does to the loss. That holds for every wave, and behind a front that stalls too. It acts like a
+// wrong seed, and so changes the gradient in the cells that the front passed before.
 #pragma once
 
 #include <algorithm>

@@ -65,18 +65,21 @@ void watch_stimuli(const Problem& problem, const Beat& beat, const Cells& cells,
   }
 }
 
-void find_lingering(const Problem& problem, int period, double rest, const Departure& departure,
+bool find_lingering(const Problem& problem, int period, double rest, const Departure& departure,
                     const Cells& cells, TileTable& tiles) {
   const double upstrokes = upstrokes_in_a_period(problem);
   const double reach = problem.parameters[threshold_parameter].uniform.value() - rest;
   const bool is_last = period == band::period_of(problem.steps - 1);
+  bool has_waited = false;
   tiles.owned.for_each([&](Index at) {
     TileRecord& record = tiles[at];
     Lingering& tile = record.lingering;
     const auto restart = [&](bool fires) {
-      if (fires)
+      if (fires) {
+        has_waited = has_waited || tile.periods * upstrokes >= between_looks;
         tiles.amplification =
             std::max(tiles.amplification, amplification_of(tile, tile.periods * upstrokes));
+      }
       tile = {.watched_until = tile.watched_until,
               .looked = period,
               .uncrossed = record.uncrossed,
@@ -101,6 +104,7 @@ void find_lingering(const Problem& problem, int period, double rest, const Depar
     tile.looked = period;
     tile.height = static_cast<float>(height);
   });
+  return has_waited;
 }
 
 }  // namespace adhex::model

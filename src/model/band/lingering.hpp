@@ -15,8 +15,9 @@ namespace adhex::model {
 void watch_stimuli(const Problem& problem, const Beat& beat, const Cells& cells, TileTable& tiles);
 
 /// Brings the owned tiles' lingering up to this period, and TileTable::amplification with it.
-/// `rest` is the voltage of a resting cell.
-void find_lingering(const Problem& problem, int period, double rest, const Departure& departure,
+/// `rest` is the voltage of a resting cell. Returns whether a cell fires that has lingered from one
+/// look to the next, and so has waited for twice as long.
+bool find_lingering(const Problem& problem, int period, double rest, const Departure& departure,
                     const Cells& cells, TileTable& tiles);
 
 }  // namespace adhex::model

@@ -7,8 +7,8 @@
 #include "base/fingerprint.hpp"
 #include "base/planted.hpp"
 #include "model/band/bound.hpp"
-#include "model/band/core.hpp"
 #include "model/band/freezing.hpp"
+#include "model/band/leaking.hpp"
 #include "model/band/lingering.hpp"
 #include "model/band/lone_cell.hpp"
 #include "model/band/pace.hpp"
@@ -32,21 +32,23 @@ struct News {
   Phase phase;
   Octants stirred;
   bool warned;
-  bool in_core;
   int depth;
+  int short_depth;
 
   Signal packed() const {
     return static_cast<Signal>(phase) | (warned ? 4U : 0U) | stirred << 3 |
-           (in_core ? 1U << 11 : 0U) | static_cast<Signal>(depth) << 12;
+           static_cast<Signal>(depth) << 11 | static_cast<Signal>(short_depth) << 32;
   }
   static News of(Signal signal) {
-    return {static_cast<Phase>(signal & 3), signal >> 3 & all_octants, (signal & 4) != 0,
-            (signal >> 11 & 1) != 0, static_cast<int>(signal >> 12)};
+    return {static_cast<Phase>(signal & 3), static_cast<Octants>(signal >> 3 & all_octants),
+            (signal & 4) != 0, static_cast<int>(static_cast<std::uint32_t>(signal) >> 11),
+            static_cast<int>(std::min<Signal>(signal >> 32, deepest + 1))};
   }
 };
 
 bool can_follow(const News& news, const TileRecord& tile, Phase before, int period) {
-  if (news.depth > deepest || (tile.stirred & ~news.stirred) != 0) return false;
+  if (std::max(news.depth, news.short_depth) > deepest || (tile.stirred & ~news.stirred) != 0)
+    return false;
   if (news.phase == Phase::empty) return before == Phase::asleep;
   if (news.phase == Phase::asleep) return before == Phase::asleep && period < tile.due;
   return news.phase == Phase::awake ? before != Phase::frozen : before != Phase::asleep;
@@ -58,13 +60,10 @@ bool take_news(const News& news, Index at, int period, TileTable& tiles) {
   if (!can_follow(news, tiles[at], before, period)) return false;
   if (before == Phase::asleep && news.phase == Phase::awake) life.wakes = period;
   if (before == Phase::awake && news.phase == Phase::frozen) life.freezes = period;
-  band::Life& core = tiles.core[at];
-  if (news.in_core && (news.phase != Phase::awake || core.freezes <= period)) return false;
-  if (news.in_core) core.wakes = std::min(core.wakes, period);
-  if (!news.in_core && core.awake(period)) core.freezes = period;
   stir(at, news.stirred, period, tiles);
   if (news.warned) tiles[at].warned = std::min(tiles[at].warned, period);
   tiles[at].depth = news.depth;
+  tiles[at].short_depth = news.short_depth;
   return true;
 }
 
@@ -87,9 +86,7 @@ struct Saved {
   bool holds = false;
   double amplification = 1;
   Risk risk = 0;
-  int far_step = 0;
-  Bytes core;
-  ADHEX_FIELDS(records, lives, holds, amplification, risk, far_step, core)
+  ADHEX_FIELDS(records, lives, holds, amplification, risk)
 };
 
 }  // namespace
@@ -106,17 +103,12 @@ struct BandRule::State {
         untouched(cells),
         tiles(untouched) {}
 
-  double floor_in(int period) const {
-    return std::max(width.floor * floor, width.edges_at(period * band::period_steps).floor);
-  }
   double ms_of(int periods) const { return periods * (band::period_steps * problem.dt); }
-  bool aims_at_equal_bits(int period) const {
-    return width.resting_rim > 0 && !width.is_far_at(period * band::period_steps);
-  }
+  bool aims_at_equal_bits() const { return width.resting_rim > 0; }
 
   Calm calm(int period) {
     const int since = period - last_stimulus;
-    const double own = since < 0 ? width.early_floor * width.floor * floor : floor_in(period);
+    const double own = (since < 0 ? width.early_floor : 1) * width.floor * floor;
     return {resting.at(period)[0], own, since, lead(period), periods_to_cross(own, since >= 0)};
   }
 
@@ -132,7 +124,7 @@ struct BandRule::State {
     constexpr int least = band::tile_side / 2;
     // Upstrokes after a stimulus, for which its tail outruns its front.
     constexpr double rush = 60;
-    if (!aims_at_equal_bits(period)) return least;
+    if (!aims_at_equal_bits()) return least;
     const double haste = rush * upstroke / ms_of(std::max(period - last_stimulus, 1));
     const double way = 2 * width.pace.cells_in_a_period * std::max(haste, 1.0);
     return static_cast<int>(
@@ -144,13 +136,13 @@ struct BandRule::State {
     const auto within = [&](int rim) {
       return departure_at_rims(period, rim, resting.at(period)[0], departure, cells, tiles);
     };
-    if (aims_at_equal_bits(period)) {
+    if (aims_at_equal_bits()) {
       if (within(width.resting_rim) == 0) return;
       add_risk(certain_risk);
       if (problem.signals) holds = false;  // No estimate guards those.
     }
     // A band that has lost the bits may still be as good as the declared one.
-    const double borne = std::max(floor_in(period), width.resting_rim > 0 ? floor : 0);
+    const double borne = std::max(width.floor * floor, width.resting_rim > 0 ? floor : 0);
     if (!(within(1) <= most_floors * borne)) holds = false;
   }
 
@@ -161,14 +153,8 @@ struct BandRule::State {
     TileRecord& tile = tiles[band::tile_of(cell)];
     if (is_past_horizon(tile, period)) holds = false;
     const int late = note_crossing(tile, cell, period);
-    if (late == 0 || !freezing.may_freeze_any()) return;
-    const bool is_slow = tile.timing.is_slow != 0;
-    const Edges& edges = width.edges_at(period * band::period_steps);
-    if (aims_at_equal_bits(period)) {
-      add_risk(screen.value().risk(width, ms_of(late), is_slow));
-    } else if (edges.is_wary && !is_slow && !screen.value().keeps_drift(width, ms_of(late))) {
-      tiles.amplification = INFINITY;
-    }
+    if (late > 0 && freezing.may_freeze_any() && aims_at_equal_bits())
+      add_risk(screen.value().risk(width, ms_of(late), tile.timing.is_slow != 0));
   }
 
   /// Of a crossing. Its tile left rest before any that is near enough to matter had one. It may
@@ -196,7 +182,7 @@ struct BandRule::State {
   }
 
   bool ends_near_threshold(const Departure& departure) const {
-    const double near = rise() * reach_of_kinks(problem, width.is_far) / upstroke;
+    const double near = rise() * reach_of_kinks(problem) / upstroke;
     bool found = false;
     tiles.owned.for_each([&](Index at) {
       if (!tiles.mask[at].awake(band::period_of(problem.steps - 1))) return;
@@ -261,20 +247,16 @@ void BandRule::start(int beat, const BandWidth& width) {
   s.seal();
 }
 
-void BandRule::set_far_from(int step) {
-  BandWidth changed = width();
-  changed.set_far_from(step);
-  state_->set_width(changed);
-}
-
 const BandWidth& BandRule::width() const { return state_->width; }
 
 const band::Mask& BandRule::mask() const { return state_->tiles.mask; }
 
-const band::Mask& BandRule::core() const { return width().core ? state_->tiles.core : mask(); }
+bool BandRule::leaks(Index tile, int period) const {
+  return is_leaking(tile, period, state_->problem, state_->tiles);
+}
 
 Leak BandRule::leak(Index tile, int period, std::span<const double> adjoint) const {
-  return leak_of(tile, period, adjoint, state_->problem, width().core.value(), state_->tiles);
+  return leak_of(tile, period, adjoint, state_->problem, state_->upstroke, state_->tiles);
 }
 
 std::span<const double> BandRule::rest(int period) const { return state_->resting.at(period); }
@@ -291,8 +273,10 @@ void BandRule::note(std::span<const Sample> samples) {
 NearThreshold BandRule::near_threshold() const {
   // Grazes are rare, so a wide margin costs little. It covers a cell whose errors grow as it waits.
   constexpr double least_share = 1e-10;
+  constexpr double amplification = 50;
   const Problem& problem = state_->problem;
-  const double share = std::max(reach_of_kinks(problem, true) / upstroke_of(problem), least_share);
+  const double share =
+      std::max(reach_of_kinks(problem, amplification) / upstroke_of(problem), least_share);
   const double near = problem.rough ? 0 : share * state_->rise();
   return {state_->threshold() - near, state_->threshold() + near};
 }
@@ -305,11 +289,7 @@ void BandRule::note_graze() {
 void BandRule::observe(int period, const Departure& departure) {
   State& s = *state_;
   s.open();
-  const Calm calm = s.calm(period);
-  find_stirred(period, calm, departure, s.cells, s.tiles);
-  if (!s.width.core) return;
-  const double floor = s.width.core_at(period * band::period_steps).floor;
-  enter_core(period, floor, calm, departure, s.cells, s.tiles);
+  find_stirred(period, s.calm(period), departure, s.cells, s.tiles);
 }
 
 std::vector<Signal> BandRule::signals(int period, const Box& tiles) const {
@@ -318,8 +298,8 @@ std::vector<Signal> BandRule::signals(int period, const Box& tiles) const {
   tiles.for_each([&](Index at) {
     const TileRecord& tile = state_->tiles[at];
     const Phase phase = tile.cells == 0 ? Phase::empty : phase_of(mask()[at], period);
-    const bool in_core = state_->tiles.core[at].awake(period);
-    all.push_back(News{phase, tile.stirred, tile.warned <= period, in_core, tile.depth}.packed());
+    all.push_back(
+        News{phase, tile.stirred, tile.warned <= period, tile.depth, tile.short_depth}.packed());
   });
   return all;
 }
@@ -339,8 +319,12 @@ void BandRule::decide(int period, const Departure& departure) {
   s.check_rims(period, departure);
   wake_those_due(period + 1, s.tiles);
   if (!s.freezing.decide(period, departure, s.tiles) || !s.rests(period)) s.holds = false;
-  if (!s.problem.rough)
-    find_lingering(s.problem, period, s.resting.at(period)[0], departure, s.cells, s.tiles);
+  const double rest = s.resting.at(period)[0];
+  const bool has_waited =
+      !s.problem.rough && find_lingering(s.problem, period, rest, departure, s.cells, s.tiles);
+  // The plateau behind that cell has aged meanwhile, so little of it has the coarse grain. No
+  // deadline need show that, since the tail has waited too.
+  if (has_waited && s.freezing.may_freeze_any()) s.add_risk(certain_risk);
   s.seal();
   plant_flip_at("flip-in-a-tiles-record", &s.tiles[s.tiles.owned.lo].uncrossed);
 }
@@ -364,32 +348,26 @@ bool BandRule::holds() const { return state_->holds; }
 
 double BandRule::amplification() const { return state_->tiles.amplification; }
 
-Risk BandRule::risk() const {
-  return width().resting_rim > 0 && !width().is_far ? state_->tiles.risk : certain_risk;
-}
+Risk BandRule::risk() const { return width().resting_rim > 0 ? state_->tiles.risk : certain_risk; }
 
 Bytes BandRule::save() {
   state_->open();
   state_->seal();
   const TileTable& tiles = state_->tiles;
   return encode(Saved{Bytes::adopt(tiles.records), Bytes::adopt(tiles.mask.lives), state_->holds,
-                      tiles.amplification, tiles.risk, width().far_step,
-                      Bytes::adopt(tiles.core.lives)});
+                      tiles.amplification, tiles.risk});
 }
 
 void BandRule::restore(const Bytes& saved) {
-  const auto [records, lives, holds, amplification, risk, far_step, core] = decode<Saved>(saved);
+  const auto [records, lives, holds, amplification, risk] = decode<Saved>(saved);
   TileTable& tiles = state_->tiles;
   ADHEX_CHECK(records.size() == std::span(tiles.records).size_bytes() &&
-              lives.size() == std::span(tiles.mask.lives).size_bytes() &&
-              core.size() == lives.size());
+              lives.size() == std::span(tiles.mask.lives).size_bytes());
   tiles.records = records.to_vector<TileRecord>();
   std::ranges::copy(lives.to_vector<band::Life>(), tiles.mask.lives.begin());
-  std::ranges::copy(core.to_vector<band::Life>(), tiles.core.lives.begin());
   state_->holds = holds;
   tiles.amplification = amplification;
   tiles.risk = risk;
-  set_far_from(far_step);
   state_->seal();
 }
 

@@ -25,7 +25,7 @@
 namespace adhex::model {
 
 /// What a tile's owner tells of it: its state in this period, and what its neighbours' rule reads.
-using Signal = std::uint32_t;
+using Signal = std::uint64_t;
 
 /// The largest |v - rest| over the simulated cells of a box within one owned, awake tile, or 0 if
 /// there are none. A NaN counts as infinite. Several threads may call it at once.
@@ -43,16 +43,14 @@ class BandRule {
   void set_parameters(const Fields& padded);
   /// Puts every tile to sleep until the beat's stimuli wake it.
   void start(int beat, const BandWidth& width = {});
-  /// Gives the beat its far edges from this step on, which a save then keeps.
-  void set_far_from(int step);
   const BandWidth& width() const;
 
   /// It stays in place while the rule lives.
   const band::Mask& mask() const;
-  /// The tiles that the reverse pass takes: see core.hpp. It is mask() if the width has no core.
-  const band::Mask& core() const;
-  /// Of an owned tile at an edge of the width's core, from its voltages' adjoint before the
-  /// period's first step. Each is times its cell's diffusion_rate(), and the grid's thin_factor().
+  /// Whether an owned tile's adjoint tells what the band loses in this period: see leak.hpp.
+  bool leaks(Index tile, int period) const;
+  /// Of such a tile, from its voltages' adjoint before the period's first step. Each is times its
+  /// cell's diffusion_rate(), and the grid's thin_factor().
   Leak leak(Index tile, int period, std::span<const double> adjoint) const;
   /// The state of a cell that nothing has reached, before the first step of `period`.
   std::span<const double> rest(int period) const;
@@ -76,8 +74,7 @@ class BandRule {
   /// densely.
   bool holds() const;
   /// By how much cells that lingered may have multiplied the usual difference from a dense run. It
-  /// is infinite if even the map could pass its bound. See lingering.hpp. So it is if a front has
-  /// stalled for too long within the far edges.
+  /// is infinite if even the map could pass its bound. See lingering.hpp.
   double amplification() const;
   /// That an owned cell has crossed with other bits than the dense run's: see equal_bits.hpp.
   Risk risk() const;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/numerics.hpp"
+#include "model/numbers/math.hpp"
 #include "model/numbers/unroll.hpp"
 #include "model/tissue.hpp"
 
@@ -23,6 +24,7 @@ struct Steps {
     for (int axis = 0; axis < 3; ++axis) {
       thick[axis] = grid.thin(axis) ? 0 : 1;
       widest = std::max(widest, grid.spacing[axis] * thick[axis]);
+      stiffness[axis] = 4 * thick[axis] / (grid.spacing[axis] * grid.spacing[axis]);
       for (int d = 0; d < directions; ++d) {
         along[axis][d] = neighbourhood.cell(d)[axis] * grid.spacing[axis] * thick[axis];
         squared[d] += along[axis][d] * along[axis][d];
@@ -30,6 +32,7 @@ struct Steps {
     }
   }
   Point thick{};
+  Point stiffness{};  ///< Of the shortest wave along each axis, for a diffusivity of 1.
   double widest = 0;
   std::array<Times, 3> along{};
   Times squared{};
@@ -54,6 +57,32 @@ void lower_to_cell(Times& least, const Steps& steps,
 double longest_time(const Steps& steps, const std::array<double, tissue_parameters>& tissue) {
   const auto [sigma_l, sigma_t, x, y, z, chi, cm] = tissue;
   return steps.widest * steps.widest * chi * cm / std::min(sigma_l, sigma_t);
+}
+
+void raise_to_cell(Screening::Stiffness& stiffness, const Steps& steps, Quadrature quadrature,
+                   const std::array<double, tissue_parameters>& tissue) {
+  const auto [sigma_l, sigma_t, x, y, z, chi, cm] = tissue;
+  const auto [a, b, c] = steps.stiffness;
+  const double along = (a * x * x + b * y * y + c * z * z) / (x * x + y * y + z * z);
+  const double finest = std::max({a, b, c});
+  const double most = quadrature == Quadrature::gauss
+                          ? sigma_t * finest + std::max(sigma_l - sigma_t, 0.0) * along
+                          : sigma_t * (a + b + c) + (sigma_l - sigma_t) * along;
+  const double least = std::min(sigma_l, sigma_t) * 4 / (steps.widest * steps.widest);
+  stiffness.most = std::fmax(stiffness.most, most / (chi * cm));
+  stiffness.least_ratio = std::fmin(stiffness.least_ratio, least / most);
+}
+
+/// The fewest e-folds from a cell to the next. They solve the step's equation for a wave that
+/// changes sign along the stiffest axis, and that stands still or changes sign with each step.
+double fall_of_short_waves(const Screening::Stiffness& stiffness, double rate, double most_rate,
+                           double dt) {
+  constexpr double most_cosh = 1000;
+  const auto [most, ratio] = stiffness;
+  const double standing = (2 + ratio / 2 + 3 * rate / most) / (1 - ratio / 2);
+  const double swinging = 3 * (2 / dt - most_rate) / most - 2;
+  const double cosh = std::fmax(std::fmin(std::fmin(standing, swinging), most_cosh), 1);
+  return log(cosh + std::sqrt(cosh * cosh - 1));
 }
 
 double time_of(const Times& times, Index step) {
@@ -81,7 +110,10 @@ double straightness(const Times& times, Index step) {
 }  // namespace
 
 Screening::Screening(const Problem& problem, const Cells& cells, const Fields& padded)
-    : tiles_(band::tiles_of(cells.owned())), longest_(tiles_.size()) {
+    : tiles_(band::tiles_of(cells.owned())),
+      dt_(problem.dt),
+      longest_(tiles_.size()),
+      stiffness_(tiles_.size()) {
   const FlushSubnormals flush;
   Times unknown;
   unknown.fill(INFINITY);
@@ -104,6 +136,7 @@ Screening::Screening(const Problem& problem, const Cells& cells, const Fields& p
       const std::size_t tile = row + (run.first[2] + i) / band::tile_side - tiles_.lo[2];
       lower_to_cell(times_[tile], steps, tissue);
       longest_[tile] = std::max(longest_[tile], longest_time(steps, tissue));
+      raise_to_cell(stiffness_[tile], steps, problem.quadrature, tissue);
     }
   });
   parity_ = guarded().actual_parity();
@@ -114,10 +147,12 @@ Guarded Screening::guarded() const {
   all.add(std::span(&tiles_, 1));
   all.add(times_);
   all.add(longest_);
+  all.add(stiffness_);
+  all.add(std::span(&dt_, 1));
   return all;
 }
 
-Thickness Screening::thickness(Index tile, double rate) const {
+Thickness Screening::thickness(Index tile, double rate, double most_rate) const {
   Thickness least;
   const Times& times = times_[tiles_.index(tile)];
   for (int d = 0; d < directions; ++d) {
@@ -128,6 +163,8 @@ Thickness Screening::thickness(Index tile, double rate) const {
     least.parts[d] =
         static_cast<std::uint16_t>(lengths > 0 ? lengths * band::tile_side * parts_per_length : 0);
   }
+  const double fall = fall_of_short_waves(stiffness_[tiles_.index(tile)], rate, most_rate, dt_);
+  least.short_parts = static_cast<int>(fall * band::tile_side * parts_per_length);
   return least;
 }
 

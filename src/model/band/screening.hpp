@@ -1,5 +1,9 @@
 // How well excited tissue screens a disturbance. Where cells damp it at the rate r, it falls by a
 // factor of e in each screening length, sqrt(D / r), and D depends on the direction.
+//
+// That holds for smooth disturbances. A tile's corners also leave waves that change sign from cell
+// to cell along the fibres. Elements carry those across the fibres by the greater conductivity, and
+// near the longest stable step they change sign with each step too, and are hardly damped.
 #pragma once
 
 #include <array>
@@ -23,7 +27,8 @@ struct Thickness {
   std::array<std::uint16_t, directions> parts{};
   /// The least share of a straight path's length that is left for that.
   double discount = 1;
-  ADHEX_FIELDS(parts, discount)
+  int short_parts = 0;  ///< Of the shortest waves, in any direction.
+  ADHEX_FIELDS(parts, discount, short_parts)
 };
 
 class Screening {
@@ -31,18 +36,27 @@ class Screening {
   /// `padded` has each of the tissue's parameters that is a field.
   Screening(const Problem& problem, const Cells& cells, const Fields& padded);
 
-  /// The fewest parts across an owned tile with tissue, in each direction. `rate` is in 1/ms.
-  Thickness thickness(Index tile, double rate) const;
+  /// The fewest parts across an owned tile with tissue, in each direction. `rate` is in 1/ms,
+  /// and so is the most at which the tile may damp.
+  Thickness thickness(Index tile, double rate, double most_rate) const;
   /// The most screening lengths from one of its cells to the next.
   double coarsest(Index tile, double rate) const;
 
   Guarded guarded() const;
 
+  /// The extremes over a tile's cells.
+  struct Stiffness {
+    double most = 0;         ///< The rate at which diffusion damps the shortest wave, in 1/ms.
+    double least_ratio = 1;  ///< Of the rates along two axes.
+  };
+
  private:
   Box tiles_;
+  double dt_;
   /// The least of d . D^-1 d over a tile's cells, in ms, for the step d to each next cell.
   std::vector<std::array<double, directions>> times_;
   Values longest_;  ///< A bound on the most, for the steps along the axes.
+  std::vector<Stiffness> stiffness_;
   Parity parity_ = 0;
 };
 

@@ -62,13 +62,14 @@ struct TileRecord {
   /// A lower bound on the parts of a screening length from its far side to an uncrossed cell. A
   /// cell that is on time counts as further away: see Freezing::head_start().
   int depth = deepest;
+  int short_depth = deepest;  ///< The same for the shortest waves, without that head start.
   /// When it learnt of tissue, near or far, in which a front may be slow. Only some models ask.
   int warned = band::never;
   int cells = 0;
   int uncrossed = 0;
   int first_crossing = band::never;
   int busy_until = 0;  ///< Its last crossing, or the end of the last stimulus near it.
-  float at_entry = 0;  ///< The sum of its octants' highest voltages, as it entered the core.
+  float spread = 0;    ///< Of its voltages, as it froze: see leak.hpp.
   Timing timing;
   Lingering lingering;
 };
@@ -79,7 +80,6 @@ struct TileTable {
       : owned(band::tiles_of(cells.owned())),
         around(owned.grown({1, 1, 1})),
         mask(band::Mask::around(cells.grid(), cells.owned())),
-        core(mask),
         records(around.size()) {
     owned.for_each([&](Index at) {
       TileRecord& tile = (*this)[at];
@@ -90,7 +90,7 @@ struct TileTable {
         tile.cells += count;
       });
       tile.uncrossed = tile.cells;
-      if (tile.cells > 0) tile.depth = 0;
+      if (tile.cells > 0) tile.depth = tile.short_depth = 0;
     });
   }
 
@@ -99,9 +99,8 @@ struct TileTable {
 
   Guarded guarded(std::optional<Parity> parity) const {
     Guarded all{"tiles", parity};
-    for (const Box* box : {&owned, &around, &mask.tiles, &core.tiles}) all.add(std::span(box, 1));
+    for (const Box* box : {&owned, &around, &mask.tiles}) all.add(std::span(box, 1));
     all.add(mask.lives);
-    all.add(core.lives);
     all.add(records);
     all.add(std::span(&amplification, 1));
     all.add(std::span(&risk, 1));
@@ -111,7 +110,6 @@ struct TileTable {
   Box owned;
   Box around;  ///< With one more layer, beyond walls too.
   band::Mask mask;
-  band::Mask core;                  ///< See core.hpp.
   std::vector<TileRecord> records;  ///< For `around`.
   double amplification = 1;         ///< See BandRule::amplification().
   Risk risk = 0;                    ///< See BandRule::risk().

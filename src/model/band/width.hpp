@@ -2,23 +2,23 @@
 #pragma once
 
 #include <limits>
-#include <optional>
 
 #include "base/fields.hpp"
 
 namespace adhex::model {
 
-/// Where the band ends round a front that keeps its pace.
+/// Where the band ends behind a front.
 struct Edges {
-  double floor = 0;  ///< It counts if it is over the model's, times BandWidth::floor.
+  double former_floor = 0;  ///< It only keeps its place in stored jobs.
   /// ms from a tile's last crossing until it may freeze, though the front is nearer than the model
-  /// asks.
+  /// asks. It counts only beside tiles that are on time: see pace.hpp.
   double wait = std::numeric_limits<double>::max();
-  /// Whether a front may lose its pace. That wait then counts only beside tiles that are on time:
-  /// see pace.hpp.
-  bool is_wary = false;
-  double lengths = 1;  ///< One more factor on the model's.
-  ADHEX_FIELDS(floor, wait, is_wary, lengths)
+  bool was_wary = false;  ///< Likewise.
+  double lengths = 1;     ///< One more factor on the model's.
+  /// The e-folds by which the grid's shortest waves must fall from a frozen tile to any cell that
+  /// has yet to cross: see screening.hpp.
+  double short_folds = 0;
+  ADHEX_FIELDS(former_floor, wait, was_wary, lengths, short_folds)
 
   bool has_wait() const { return wait < std::numeric_limits<double>::max(); }
 };
@@ -30,18 +30,6 @@ struct Pace {
   double slowest_cell = 0;
   double cells_in_a_period = 0;  ///< The most that a steady one travels.
   ADHEX_FIELDS(fold_time, slowest_cell, cells_in_a_period)
-};
-
-/// The part of a band that the reverse pass takes: see core.hpp.
-struct Core {
-  /// As those of the band, but a tile enters once one of its own voltages is over the floor.
-  Edges usual;
-  Edges far;
-  /// On the adjoint at each edge, for the slope of the loss by the front's time that is lost there.
-  double weight_ahead = 0;
-  double weight_behind = 0;
-  double upstroke = 0;
-  ADHEX_FIELDS(usual, far, weight_ahead, weight_behind, upstroke)
 };
 
 /// By default it is the declared band.
@@ -56,33 +44,23 @@ struct BandWidth {
   double margin = 1;  ///< On the cells that wake with a stimulus.
   double grain = 1;   ///< On the voltage's: see grain.hpp.
 
-  /// If its usual edges are to keep the dense run's bits, this many cells beside a waking tile must
+  /// If it is to keep the dense run's bits, this many cells beside a waking tile must
   /// be exactly at rest: see equal_bits.hpp. If not, it is 0.
   int resting_rim = 0;
   Pace pace;
-  Edges usual;
-  /// A beat that is far from a fit has narrower edges from `far_step` on, at which a period begins.
-  bool is_far = false;
-  int far_step = 0;
-  Edges far;
+  Edges edges;
   /// ms from a tile's first crossing, after which no cell near it is taken to cross. So no front
   /// comes back to it, and it may freeze though its plateau would end within the run.
   double horizon = std::numeric_limits<double>::max();
   bool checks_horizon = true;  ///< Whether that is a premise of the rule.
-  std::optional<Core> core;    ///< Without one, the reverse pass takes the whole band.
-  ADHEX_FIELDS(floor, wait, lengths, early_floor, margin, grain, usual, is_far, far_step, far,
-               horizon, checks_horizon, resting_rim, pace, core)
-
-  /// With 0 it keeps the usual ones.
-  void set_far_from(int step) {
-    is_far = step > 0;
-    far_step = step;
-  }
-  bool is_far_at(int step) const { return is_far && step >= far_step; }
-  const Edges& edges_at(int step) const { return is_far_at(step) ? far : usual; }
-  const Edges& core_at(int step) const {
-    return is_far_at(step) ? core.value().far : core.value().usual;
-  }
+  /// Release 0.6.0 had narrower edges far from a fit. These only keep their places in stored jobs.
+  struct {
+    bool is_far = false;
+    int step = 0;
+    Edges edges;
+  } former;
+  ADHEX_FIELDS(floor, wait, lengths, early_floor, margin, grain, edges, former.is_far, former.step,
+               former.edges, horizon, checks_horizon, resting_rim, pace)
 };
 
 }  // namespace adhex::model

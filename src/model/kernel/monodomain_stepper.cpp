@@ -219,20 +219,18 @@ Crossing* MonodomainStepper::step_slice(const auto& kernel, Slice& slice, int st
   return end;
 }
 
-/// A step that needs only its voltage on the tape, and that of all its lines, records that of the
-/// live ones itself.
-void MonodomainStepper::record(Slice& slice, const Selection& taped, std::span<double> slot) const {
-  TapedSteps tape = taped_steps(taped, slot, slice.step);
-  const List& list = taped.list(slice.x);
+/// A step that needs only its voltage on the tape records that of the live lines itself.
+void MonodomainStepper::record(Slice& slice, std::span<double> slot) const {
+  TapedSteps tape = taped_steps(awake_, slot, slice.step);
+  const List& list = awake_.list(slice.x);
   const auto copy = [&](Range lines, int count) {
-    arrays_.rings->record(list.in(lines), count, slice.before, tape.at(taped, slice.x, lines.begin),
-                          slice.parities->tape);
+    arrays_.rings->record(list.in(lines), count, slice.before,
+                          tape.at(awake_, slice.x, lines.begin), slice.parities->tape);
   };
   const int later = slice.step % taped_stride;
   if (later == 0) return copy(list.lines_of(slice.rows), states());
   if (tape.gates == nullptr) return;
   tape.values += (states() + later - 1) * tape.stride;
-  if (&taped != &awake_) return copy(list.lines_of(slice.rows), 1);
   copy({slice.visited.begin, slice.live.begin}, 1);
   copy({slice.live.end, slice.visited.end}, 1);
   slice.taped = tape.at(awake_, slice.x, 0).first;
@@ -242,12 +240,10 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
                                     std::vector<Sample>* tangents) {
   const AdvanceKernel kernel = pass == Pass::tangent ? kernels_.advance_tangent : kernels_.advance;
   awake_.select(tiles_of(mask_, round));
-  if (pass == Pass::taped && tapes_core()) of_core_.select(tiles_of(core_, round));
-  const Selection& taped = tapes_core() ? of_core_ : awake_;
-  if (pass == Pass::forward) tape_.expect(expected_size(round));
-  Tape::Slot* slot = pass == Pass::taped ? &tape_.record(round, taped_size(taped)) : nullptr;
+  if (pass == Pass::forward) tape_.expect(taped_size(awake_));
+  Tape::Slot* slot = pass == Pass::taped ? &tape_.record(round, taped_size(awake_)) : nullptr;
   const Wavefront wavefront(rows_, awake_, arrays_, pass, {0, round.steps}, !is_sampled(round),
-                            slot != nullptr ? taped_steps(taped, slot->values, 0) : TapedSteps{});
+                            slot != nullptr ? taped_steps(awake_, slot->values, 0) : TapedSteps{});
   const bool finds_falls = samples != nullptr && beat_->repolarisation;
   std::vector strips(wavefront.strips(), StripCrossings(arrays_, finds_falls));
   probes_.begin(round, arrays_.state, pass == Pass::tangent ? arrays_.tangent : nullptr);
@@ -264,7 +260,7 @@ void MonodomainStepper::run_forward(Pass pass, Round round, std::vector<Sample>*
     if (slice.portion == Portion::elements) return arrays_.inflows.forward_elements(arrays_, slice);
     const int step = round.first_step + slice.step;
     if (takes_signals && is_sampled(step)) potentials_->note(arrays_, slice, step);
-    if (slot != nullptr) record(slice, taped, slot->values);
+    if (slot != nullptr) record(slice, slot->values);
     Crossing* const first = StripCrossings::room(slice);
     Crossing* const end = step_slice(advance, slice, step, pass == Pass::tangent, first);
     camera.note(slice, step);
@@ -331,12 +327,10 @@ void MonodomainStepper::run_reverse(Round round, const Tape::Slot& slot,
 }
 
 void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
-  awake_in_reverse_.select(tiles_of(tapes_core() ? core_ : mask_, round));
-  const bool is_masked = core_ != nullptr && !tapes_core();
-  if (is_masked) of_core_.select(tiles_of(mask_, round), tiles_of(core_, round));
+  awake_in_reverse_.select(tiles_of(mask_, round));
   const Tape::Slot slot = tape_.release(round);
   ADHEX_CHECK(slot.values.size() == taped_size(awake_in_reverse_));
-  change_accumulated([&] { accumulated_.add(tiles_of(core_ != nullptr ? core_ : mask_, round)); });
+  change_accumulated([&] { accumulated_.add(tiles_of(mask_, round)); });
   const Seeds filed(rows_, rates_, stored_, arrays_.adjoint, round, seeds);
   probes_.take_seeds(seeds);
   Parity& adjoint_parity = state_.parity(Vector::adjoint);
@@ -353,7 +347,6 @@ void MonodomainStepper::reverse(Round round, std::span<const Sample> seeds) {
   }
   run_reverse(round, slot, [&](Slice& slice) {
     const int step = round.first_step + slice.step;
-    if (is_masked) slice.lines = of_core_.list(slice.x).lines.data();
     if (slice.portion == Portion::elements) return arrays_.inflows.reverse_elements(arrays_, slice);
     stimuli_.gather(slice, step, arrays_.adjoint);
     kernels_.reverse(arrays_, slice);
@@ -455,16 +448,6 @@ TileSet MonodomainStepper::tiles_of(const band::Mask* mask, Round round) const {
   return mask == nullptr ? TileSet(rows_, true) : TileSet(rows_, *mask, period);
 }
 
-bool MonodomainStepper::tapes_core() const {
-  return core_ != nullptr && tapes_voltages(info_, lean_);
-}
-
-std::size_t MonodomainStepper::expected_size(Round round) const {
-  if (!tapes_core()) return taped_size(awake_);
-  return taped_size(awake_) * tiles_of(core_, round).count() /
-         std::max<std::size_t>(awake_.tiles().count(), 1);
-}
-
 Guarded MonodomainStepper::guarded_coefficients() const {
   Guarded coefficients{"coefficients", coefficients_parity_};
   coefficients.add(coefficients_.span());
@@ -513,7 +496,6 @@ std::vector<Guarded> MonodomainStepper::guarded() const {
                            rates_.guarded(),
                            guarded_layout(),
                            awake_.guarded(),
-                           of_core_.guarded(),
                            stimuli_.guarded_cells(),
                            probes_.guarded(),
                            crossings_.guarded()};

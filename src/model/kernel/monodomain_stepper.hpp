@@ -42,7 +42,6 @@ class MonodomainStepper final : public Stepper {
   Values tissue(int parameter) const override { return conductivities_.values(parameter); }
   void set_lead_fields(std::span<const std::span<const double>> fields) override;
   void set_mask(const band::Mask* mask) override { mask_ = mask; }
-  void set_core(const band::Mask* core) override { core_ = core; }
   double departure(const Box& cells, double rest) const override {
     return largest_departure(rows_, stored_, arrays_.state, cells, rest);
   }
@@ -82,8 +81,6 @@ class MonodomainStepper final : public Stepper {
   std::span<double> sums() const;
   std::size_t all_accumulators() const;
   TileSet tiles_of(const band::Mask* mask, Round round) const;
-  /// Whether the tape has only the core's lines. A replay needs those round them too.
-  bool tapes_core() const;
   Guarded guarded_coefficients() const;
   Guarded guarded_coefficient_changes() const;
   Guarded guarded_constants() const;
@@ -94,10 +91,9 @@ class MonodomainStepper final : public Stepper {
   /// The doubles that a round with these lines takes on the tape.
   std::size_t taped_size(const Selection& awake) const;
   /// About that, for the round that is being taken forwards without the tape.
-  std::size_t expected_size(Round round) const;
   /// The part of a slot that has this step of its round.
   TapedSteps taped_steps(const Selection& awake, std::span<double> slot, int step) const;
-  void record(Slice& slice, const Selection& taped, std::span<double> slot) const;
+  void record(Slice& slice, std::span<double> slot) const;
   void build_coefficients();
   /// Takes a slice through a step with this kernel, and returns the end of its `crossings`.
   Crossing* step_slice(const auto& kernel, Slice& slice, int step, bool with_tangent,
@@ -121,12 +117,9 @@ class MonodomainStepper final : public Stepper {
   Lists stored_ = link_lines(rows_, rates_);
   Parity stored_parity_ = 0;
   const band::Mask* mask_ = nullptr;
-  const band::Mask* core_ = nullptr;
   /// A recomputation takes turns with the reverse pass, so each keeps its own lists.
   Selection awake_{rows_, stored_};
   Selection awake_in_reverse_{rows_, stored_};
-  /// If it tapes_core(), those lines. If not, awake_in_reverse_ with only the core's lanes.
-  Selection of_core_{rows_, stored_};
   TileSet accumulated_{rows_, false};  ///< Where the accumulators may not be zero.
   Conductivities conductivities_{problem_, rows_};
   Parameters parameters_;

@@ -8,15 +8,15 @@ namespace adhex::model {
 namespace {
 
 /// A stored line as it is listed. `lanes` has those that are in the set, for each stored line of
-/// its plane and the next, and `active` those that take part.
-Line listed(Line line, const std::uint8_t* lanes, const std::uint8_t* active) {
+/// its plane and the next.
+Line listed(Line line, const std::uint8_t* lanes) {
   const std::uint32_t here = line.at.here;
   const auto link = [&](std::uint32_t& at) {
-    const std::uint8_t* other = active + at / line_width;
+    const std::uint8_t* other = lanes + at / line_width;
     line.elements &= other[0] & (other[0] | other[1] << line_width) >> 1;
     if (lanes[at / line_width] == 0) at = here;
   };
-  line.cells &= active[here / line_width];
+  line.cells &= lanes[here / line_width];
   link(line.at.here);
   link(line.at.next_x);
   link(line.at.next_y);
@@ -32,15 +32,13 @@ Selection::Selection(const Rows& rows, const Lists& stored)
   parity_ = with_tables({}).actual_parity();
 }
 
-void Selection::select(TileSet tiles, TileSet active) {
+void Selection::select(TileSet tiles) {
   using std::ranges::equal;
-  if (equal(tiles.flags(), tiles_.flags()) && equal(active.flags(), active_.flags())) return;
+  if (equal(tiles.flags(), tiles_.flags())) return;
   parity_ ^= with_tables({}).actual_parity();
   const TileSet before = std::exchange(tiles_, std::move(tiles));
-  const TileSet active_before = std::exchange(active_, std::move(active));
   const auto changed = [&](int x) {
-    return x < rows_.planes() && !(equal(before.layer(x), tiles_.layer(x)) &&
-                                   equal(active_before.layer(x), active_.layer(x)));
+    return x < rows_.planes() && !equal(before.layer(x), tiles_.layer(x));
   };
   std::vector<int> fresh;
   std::ptrdiff_t lines = 0;
@@ -59,7 +57,6 @@ void Selection::select(TileSet tiles, TileSet active) {
 
 Guarded Selection::with_tables(Guarded guarded) const {
   tiles_.add_to(guarded);
-  active_.add_to(guarded);
   guarded.add(packed_starts_);
   guarded.add(std::span(&planes_, 1));
   return guarded;
@@ -101,25 +98,18 @@ std::shared_ptr<const List> Selection::make_list(int x) const {
   const auto has = [](const TileSet& tiles, int plane, int flag) {
     return std::ranges::find(tiles.layer(plane), flag) != tiles.layer(plane).end();
   };
-  if (!has(active_, x, 0) && !has(active_, next, 0)) return stored_[x];
+  if (!has(tiles_, x, 0) && !has(tiles_, next, 0)) return stored_[x];
   const auto list = std::make_shared<List>();
   list->rows.resize(rows_.rows());
   if (has(tiles_, x, 1)) {
     const List& all = *stored_[x];
-    const auto mark = [&](const TileSet& tiles, std::vector<std::uint8_t>& lanes) {
-      lanes.resize(all.size() + stored_[next]->size() + 1);
-      if (next != x) mark_lanes(tiles, next, lanes.data() + all.size());
-      return mark_lanes(tiles, x, lanes.data());
-    };
-    std::vector<std::uint8_t> lanes;
-    std::vector<std::uint8_t> fewer;
-    list->lines.reserve(mark(tiles_, lanes) + lines_ahead);
-    if (!std::ranges::equal(tiles_.flags(), active_.flags())) mark(active_, fewer);
-    const std::uint8_t* const active = fewer.empty() ? lanes.data() : fewer.data();
+    std::vector<std::uint8_t> lanes(all.size() + stored_[next]->size() + 1);
+    if (next != x) mark_lanes(tiles_, next, lanes.data() + all.size());
+    list->lines.reserve(mark_lanes(tiles_, x, lanes.data()) + lines_ahead);
     for (int y = 0; y < rows_.rows(); ++y) {
       list->rows[y] = static_cast<int>(list->lines.size());
       for (int i = all.rows[y]; i < all.rows[y + 1]; ++i) {
-        if (lanes[i] != 0) list->lines.push_back(listed(all.lines[i], lanes.data(), active));
+        if (lanes[i] != 0) list->lines.push_back(listed(all.lines[i], lanes.data()));
       }
     }
   }

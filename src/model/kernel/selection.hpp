@@ -14,9 +14,7 @@ class Selection {
   Selection(const Rows& rows, const Lists& stored);
 
   /// Only the planes whose tiles have changed get new lists.
-  void select(const TileSet& tiles) { select(tiles, tiles); }
-  /// It lists the same lines, but only the lanes of the `active` tiles take part.
-  void select(TileSet tiles, TileSet active);
+  void select(TileSet tiles);
 
   const TileSet& tiles() const { return tiles_; }
   const List& list(int x) const { return *lists_[x]; }
@@ -47,7 +45,6 @@ class Selection {
   const Rows& rows_;
   const Lists& stored_;
   TileSet tiles_;
-  TileSet active_ = tiles_;
   Lists lists_;
   Parity parity_ = 0;
   std::vector<std::ptrdiff_t> packed_starts_;

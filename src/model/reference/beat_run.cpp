@@ -47,8 +47,7 @@ void BeatRun::note_frames(int step, const State& state) {
   }
 }
 
-bool BeatRun::forward(ReferencePass pass, Sleep* sleep,
-                      const std::function<void(int)>& before_step) {
+bool BeatRun::forward(ReferencePass pass, Sleep* sleep) {
   rises_.assign(cells_.owned_count(), {});
   falls_.assign(beat_.repolarisation ? rises_.size() : 0, {});
   checkpoints_.clear();
@@ -56,7 +55,6 @@ bool BeatRun::forward(ReferencePass pass, Sleep* sleep,
   State state = simulation_.start(beat_, sleep != nullptr ? &sleep->rule() : nullptr);
   for (const std::string& name : ends_.initial) set_field(name, initial_name(name, number_), state);
   for (int step = 0; step < problem_.steps; ++step) {
-    if (before_step) before_step(step);
     if (sleep != nullptr) sleep->look(step, state);
     if (sleep != nullptr && !sleep->rule().holds()) return false;
     const State before = state;

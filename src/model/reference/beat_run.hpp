@@ -2,7 +2,6 @@
 // segment, and the reverse pass recomputes one segment at a time.
 #pragma once
 
-#include <functional>
 #include <utility>
 
 #include "model/reference/electrodes.hpp"
@@ -19,8 +18,8 @@ class BeatRun {
           Simulation& simulation, Recorder& recorder, Electrodes& electrodes);
 
   /// Returns false, having given up, if a premise of the band fails. `sleep` is null, or has been
-  /// started. `before_step` is called with each step's number.
-  bool forward(ReferencePass pass, Sleep* sleep, const std::function<void(int)>& before_step = {});
+  /// started.
+  bool forward(ReferencePass pass, Sleep* sleep);
   Leak reverse(const Misfit& misfit);
 
   /// `missing` stands for a cell that has no such time.

@@ -207,7 +207,7 @@ Values Simulation::source_gradient() const {
 }
 
 void Simulation::reverse(const State& state, int step, const Values& by_product, State& adjoint) {
-  enter(rule_ != nullptr ? &rule_->core() : nullptr, band::period_of(step));
+  enter(rule_ != nullptr ? &rule_->mask() : nullptr, band::period_of(step));
   pull_sources(step, adjoint);
   Values p = voltages(adjoint);
   for (std::size_t i = 0; i < p.size(); ++i) p[i] *= rates_[i];
@@ -230,10 +230,10 @@ void Simulation::reverse(const State& state, int step, const Values& by_product,
 
 Leak Simulation::leak(int step, const State& adjoint) const {
   Leak leak;
-  if (rule_ == nullptr || !rule_->width().core || step % band::period_steps != 0) return leak;
+  if (rule_ == nullptr || step % band::period_steps != 0) return leak;
   const int period = band::period_of(step);
   band::tiles_of(cells_.owned()).for_each([&](Index tile) {
-    if (!rule_->core()[tile].is_at_edge(period)) return;
+    if (!rule_->leaks(tile, period)) return;
     Values p;
     cells_.for_each(band::cells_of(tile).intersect(cells_.owned()), [&](Index cell, std::size_t) {
       const std::size_t i = cells_.owned_index(cell);

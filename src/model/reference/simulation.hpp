@@ -51,7 +51,7 @@ class Simulation {
   /// Takes `adjoint` back through the step that began at `state`, and adds to the gradient.
   /// `by_product` is the loss's own derivative by that step's product, or is empty.
   void reverse(const State& state, int step, const Values& by_product, State& adjoint);
-  /// What the edges of the band's core lose of the `adjoint` before this step.
+  /// What the edges of the band lose of the `adjoint` before this step.
   Leak leak(int step, const State& adjoint) const;
   /// How many cells took part in the latest step.
   std::size_t awake_cells() const { return awake_cells_; }

@@ -13,7 +13,6 @@ SteppedBlocks::SteppedBlocks(const TissueCase& given) : case_(given) {
         Block{Cells(grid_, box, k, Cells::pack_mask(grid_, box, k, case_.tissue))});
     block.stepper = case_.equation->stepper(case_.problem, block.cells);
     block.stepper->set_mask(case_.mask ? &*case_.mask : nullptr);
-    block.stepper->set_core(case_.core ? &*case_.core : nullptr);
     block.stepper->set_parameters(padded(block, case_.fields));
     block.stepper->set_lean(case_.lean);
   });
@@ -63,7 +62,7 @@ Fields SteppedBlocks::gradient(const Samples& seeds, bool restart) {
       for (const Sample& sample : block.samples) {
         if (sample.step / case_.problem.round_steps != r) continue;
         const Index cell = block.cells.owned().cell(sample.cell);
-        if (!case_.awake(cell, sample.step, true)) continue;
+        if (!case_.awake(cell, sample.step)) continue;
         own.push_back(seeds.at(grid_.global_index(cell)));
         own.back().cell = sample.cell;
       }
@@ -152,8 +151,8 @@ void SteppedBlocks::poison_sleepers(Vector vector, int r) {
   const auto& states = case_.equation->info().states;
   for (Block& block : blocks_) {
     block.cells.for_each(block.cells.padded(), [&](Index cell, std::size_t) {
-      const bool awake = case_.awake(cell, round(r).first_step, in_reverse);
-      const bool goes_on = before < 0 || case_.awake(cell, round(before).first_step, in_reverse);
+      const bool awake = case_.awake(cell, round(r).first_step);
+      const bool goes_on = before < 0 || case_.awake(cell, round(before).first_step);
       const bool filled = vector != Vector::adjoint && !block.cells.owned().contains(cell);
       for (int field = 0; field < std::ssize(states); ++field) {
         BlockState& state = block.stepper->state();
@@ -172,7 +171,7 @@ void SteppedBlocks::for_each_ghost(Vector vector, int r,
   for (Block& block : blocks_) {
     const Box inner = grid_.pad(block.cells.owned(), block.cells.depth() - 1);
     block.cells.for_each(block.cells.padded(), [&](Index cell, std::size_t) {
-      const bool awake = case_.awake(cell, round(r).first_step, vector == Vector::adjoint);
+      const bool awake = case_.awake(cell, round(r).first_step);
       if (block.cells.owned().contains(cell) || !awake) return;
       BlockState& here = block.stepper->state();
       BlockState& owner = blocks_[partition.block_at(partition.place_of(cell))].stepper->state();

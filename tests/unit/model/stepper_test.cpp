@@ -270,26 +270,6 @@ TEST_P(EachModel, ALeanBlockHasTheSameBits) {
   });
 }
 
-// One tapes only the core's lines. The other replays all, and reverses only the core's lanes.
-TEST_P(EachModel, SoHasOneWhoseReversePassTakesOnlyACore) {
-  int changed = 0;
-  for_each_masked_case(16, [&](TissueCase& given) {
-    const auto bits = [&](bool lean) {
-      given.lean = lean;
-      SteppedBlocks blocks(given);
-      return gradient_bits(blocks, given.seed % 2 == 0);
-    };
-    const Bits whole = bits(false);
-    given.core = given.mask;
-    EXPECT_TRUE(bits(false) == whole);
-    given.scatter_core();
-    const Bits of_core = bits(false);
-    EXPECT_TRUE(bits(true) == of_core);
-    changed += of_core != whole ? 1 : 0;
-  });
-  EXPECT_GE(changed, 2);
-}
-
 TEST(TwoSums, GiveTheConductivitiesGradientsAsTensorsDo) {
   for (std::uint64_t seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(seed);

@@ -85,14 +85,6 @@ void TissueCase::scatter_lives() {
   }
 }
 
-void TissueCase::scatter_core() {
-  std::mt19937 random(seed + 1);
-  for (band::Life& life : core.emplace(mask.value()).lives) {
-    life.wakes += random() % 3 == 0 ? 1 : 0;
-    if (random() % 3 == 0) life.freezes = std::min(life.freezes, life.wakes + 3) - 1;
-  }
-}
-
 TissueCase::TissueCase(std::uint64_t seed, std::string_view model, const Partition& partition)
     : seed(seed), equation(find_equation(model)) {
   const Grid& grid = partition.grid;

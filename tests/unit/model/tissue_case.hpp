@@ -21,11 +21,8 @@ struct TissueCase {
 
   /// Gives it such a mask.
   void scatter_lives();
-  /// Gives that mask a core, which is at random shorter at each end of a tile's life.
-  void scatter_core();
-  bool awake(Index cell, int step, bool in_reverse = false) const {
-    const std::optional<band::Mask>& taken = in_reverse && core ? core : mask;
-    return !taken || (*taken)[band::tile_of(cell)].awake(band::period_of(step));
+  bool awake(Index cell, int step) const {
+    return !mask || (*mask)[band::tile_of(cell)].awake(band::period_of(step));
   }
 
   /// Makes the parameter a differentiated field that varies by a tenth around `middle`.
@@ -45,7 +42,6 @@ struct TissueCase {
   testing::Tissue tissue;
   Fields fields;
   std::optional<band::Mask> mask;
-  std::optional<band::Mask> core;
   bool lean = seed % 3 == 2;
 };
 

@@ -75,7 +75,7 @@ TEST(CheckpointPlanner, TheFewestMachinesRecomputeOnceAndSmallDisksMakeThemMore)
   const std::size_t unit = planner.fewest_machines(small_machine, 1).value();
   EXPECT_EQ(planner.plan_on(unit, small_machine).value().recomputations, 1);
   EXPECT_GT(planner.plan_on(unit - 1, small_machine).value().time(), 1);
-  EXPECT_LE(unit, 5U);
+  EXPECT_LE(unit, 6U);
   EXPECT_GT(planner.fewest_machines(small_machine, unit), unit);
   Share machine = small_machine;
   machine.disk /= 3;

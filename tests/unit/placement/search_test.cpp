@@ -35,16 +35,17 @@ Plan first_plan(const Demand& demand, const std::vector<Candidate>& nodes) {
 TEST(Awake, FollowsTheFrontAndIsUnknownForARegion) {
   Job job = with_front(job_of({8, 1, 1}, {256, 8, 8}, 8000), 1);
   job.provenance.appraisal.front_speed = {spacing * 256 / 40, 100, 100};
-  EXPECT_NEAR(guess_awake(job).mean(2, 8), 69.0 / 160, 0.01) << "with no map, it is never far";
+  EXPECT_NEAR(guess_awake(job).mean(2, 8), 69.0 / 160, 0.01);
   job.kind = JobKind::gradient;
   job.problem.beats[0].observation = model::Observation::map;
   const Awake awake = guess_awake(job);
   ASSERT_EQ(awake.phases, 16);  // Of 10 ms. The front crosses block 2 from 88 to 128 ms.
   const auto share = [&](int block, int phase) { return awake.shares.at(16 * block + phase); };
   EXPECT_EQ(share(2, 4), 0);
-  EXPECT_EQ(share(2, 15), 0);
+  EXPECT_LT(share(2, 15), 40);
+  EXPECT_EQ(share(1, 15), 0);
   EXPECT_GT(share(2, 10), 240);
-  EXPECT_NEAR(awake.mean(2, 8), 48.0 / 160, 0.01);
+  EXPECT_NEAR(awake.mean(2, 8), 69.0 / 160, 0.01);
   EXPECT_EQ(awake.mean(7, 8), 0);
   job.problem.beats[0].stimuli[0].shape = model::Stimulus::Shape::region;
   EXPECT_EQ(guess_awake(job).mean(7, 8), 1);

@@ -24,7 +24,7 @@ TEST(AdjointGrain, FindsAnyFlippedBitOfItsWeights) {
 
   AdjointGrain grain(problem);
   grain.set_scale(1);
-  const AdjointGrain::Weights weights = grain.weigh(payload, payload.tiles, route_of);
+  const AdjointGrain::Weights weights = grain.weigh(payload, route_of);
   ASSERT_GT(weights.size(), 2U);
   grain.round(payload, route_of, weights);
   for (std::size_t bit = 0; bit < 16 * weights.size(); ++bit) {

@@ -1,0 +1,33 @@
+# The band measures what it loses
+
+## The problem
+Every round of tests found gradients over their bound, and each added a margin to an estimate. In release 0.6.0 a tester found [eight more](bugs/exact-1.md). Four came from two shortcuts: [the far edges](band-width.md) and [the core](band-core.md).
+All figures are a model's. Shares and cell-steps are counts.
+
+## What went, and what came
+| part | guard before | now |
+|---|---|---|
+| the far edges, and the wait of a looser tolerance | laws for a plane front, from the tissue's constants | removed. 93c8792e has them |
+| the core | a measured leak, scaled by rules for gaps, scars and faint arrays | removed, likewise |
+| [equal bits](equal-bits.md) | deadlines from the front's tail | those, a count of the short waves' fall, and no claim after a long wait |
+| the band's back edge | none, in the reverse pass | its leak is measured in each gradient |
+| the front edge, with signals | none | likewise |
+
+**The leak.** By reciprocity, the adjoint of a tile as it freezes tells how well the loss is screened from it, along every way and for every wave. The forward pass notes the spread of that tile's voltages, which is the change that it leaves.
+Their product is an error of the times. A time's slopes divide by the rise within one step, so the gradient's error is that over a step. It is compared with each array's own size.
+
+**The short waves.** Take a wave that changes sign along the fibres, which diffusion damps at the rate `s`. With Gauss's elements it falls across the fibres by `k` e-folds in a cell, where the plateau damps at the rate `r`:
+
+| the wave | cosh k | at the least |
+|---|---|---|
+| stands still | `2 + 3 r / s`, or more with a small ratio | 1.32 e-folds, however coarse the cell |
+| changes sign with each step | `3 (2 / dt - r) / s - 2` | 0, at the step's limit |
+
+A smooth tail falls by 2 or more on coarse cells, which is why it was no yardstick. Each tile takes the lesser of both from its own cells, and the sum is relaxed from tile to tile, like the screening lengths.
+It is a formula, as any premise of equal bits must be. It is asked for 8 e-folds less than the smooth waves, since a frozen tile leaves about a thousandth of the height in them. That was a guess, which the search then did not break.
+
+| option | why not |
+|---|---|
+| a longer wait, from the tissue's extremes | it takes a front's pace on trust, and one odd cell would widen the whole band |
+| a cap on each tile's screening lengths | a scar's tiles would count half as much as they need to |
+| the leak in place of that count | a forward job has no adjoint |
