@@ -58,10 +58,21 @@ A covariance is learnt from a few samples of about 60 points. A tile of nodes is
 
 In turns with the build before it, three times on four busy cores, `adhex run` of that million-point fit spent 7.3 to 8.2 s outside the job, and had spent 4.7 to 5.0 s. That includes writing three more arrays. The job itself, with no iterations at all, took 11 s.
 
+## Shares for each cell
+The interpolators keep their share as far from the points as the left-out points lay from theirs, measured through the tissue, and lose it by twice that. Fading over the same length behind a gap left 1.4 ms on the tester's U, and ending within a node or two of a detour left 0.95.
+
+| which set-aside points come back, on seeds from 1000 | infarct, 40 points | 150 | a twentieth wrong |
+|---|---|---|---|
+| all, if they lie together, as before | 14.0 ms | 7.9 | 0.97 |
+| only groups of three that are off in one direction | 15.9 | 9.2 | 0.86 |
+| all if most lie in such groups, and else the groups: chosen | 14.0 | 7.9 | 0.86 |
+
+The fit alone has 0.63 in the last column, so something else is still lost there. The optical map's errors stayed the same, or fell by 3% from 16 points.
+
 ## What is left
 - [The manual](../docs/performance.md#predicted-maps) has the figures on fresh seeds. Dense infarcts miss the target of 5% at some numbers of points. The best RBF is picked afterwards there, and is another one for each number.
 - On fresh seeds, a planted scar from 16 points gave -33 ± 6%, and an infarct with two sites that the job lacks gave +9 ± 4% from 40. With a twentieth of the annotations wrong, the map is at 0.97 ms where the fit alone is at 0.63. The cause was not traced; wrong points that are taken back are the suspect.
 - An interval's width ignores how rough the recording is nearby. Scaling only the variance by the neighbours' left-out errors was not tried.
-- Distances run straight through a cavity, and not round a periodic seam.
+- The covariances still measure straight through a cavity, and not round a periodic seam.
 - Fitted sites stay in the plain beat, so many found sites make its left-out errors too small.
 - Repolarisation has no such map.

@@ -1,28 +1,69 @@
 #include "kriging/doubted_points.hpp"
 
+#include <boost/pending/disjoint_sets.hpp>
+
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "fit/point_tree.hpp"
 
 namespace adhex::kriging {
 namespace {
 
-/// Whether its time lies further from its neighbours' than twice their own range.
+constexpr std::size_t neighbours = 4;
+constexpr std::size_t least_group = 3;
+/// ms. A stimulus is seldom as long, so its own course leaves smaller residuals.
+constexpr double least_wrong_residual = 3;
+/// No point shows the speed between a stimulus and its nearest point.
+constexpr double doubt_of_lag = 0.5;
+
+/// Where no front came, the simulation is late.
+double residual_of(const RecordedPoint& point) {
+  return std::isnan(point.simulated) ? -INFINITY : point.time - point.simulated;
+}
+
+/// Whether its time, or its residual, lies further from its neighbours' than twice their own range.
 bool stands_out(const std::vector<RecordedPoint>& points, const fit::PointTree& tree,
                 std::uint32_t point) {
   std::array<fit::PointTree::Found, fewest_points - 1> found;
   if (points.size() <= found.size()) return false;
   tree.find_nearest(points[point].place, found, point);
-  std::vector<double> times;
-  for (const auto& [square, other] : found) times.push_back(points[other].time);
-  std::ranges::sort(times);
-  return std::abs(points[point].time - times[times.size() / 2]) >
-         2 * (times.back() - times.front());
+  const auto is_apart = [&](const auto& value_of, double least) {
+    std::vector<double> values;
+    for (const auto& [square, other] : found) values.push_back(value_of(points[other]));
+    std::ranges::sort(values);
+    return std::abs(value_of(points[point]) - values[values.size() / 2]) >
+           std::max(2 * (values.back() - values.front()), least);
+  };
+  const double lag = std::abs(points[point].simulated - points[found[0].second].simulated);
+  return is_apart(std::mem_fn(&RecordedPoint::time), 0) ||
+         is_apart(residual_of, least_wrong_residual + doubt_of_lag * lag);
+}
+
+/// For each point, how many set-aside ones it is joined to, through neighbours that are off in the
+/// same direction. It counts itself.
+std::vector<std::size_t> group_sizes(const std::vector<RecordedPoint>& points,
+                                     const fit::PointTree& tree) {
+  boost::disjoint_sets_with_storage<> groups(points.size());
+  for (std::uint32_t i = 0; i < points.size(); ++i) {
+    if (!points[i].set_aside) continue;
+    std::array<fit::PointTree::Found, neighbours> found;
+    tree.find_nearest(points[i].place, found, i);
+    for (const auto& [square, other] : found) {
+      if (points[other].set_aside &&
+          (residual_of(points[i]) > 0) == (residual_of(points[other]) > 0))
+        groups.union_set(i, other);
+    }
+  }
+  std::vector<std::size_t> members(points.size());
+  for (std::size_t i = 0; i < points.size(); ++i) ++members[groups.find_set(i)];
+  std::vector<std::size_t> sizes;
+  for (std::size_t i = 0; i < points.size(); ++i) sizes.push_back(members[groups.find_set(i)]);
+  return sizes;
 }
 
 bool lie_together(const std::vector<RecordedPoint>& points, const fit::PointTree& tree) {
-  constexpr std::size_t neighbours = 4;
   constexpr double deviations = 2;
   const auto aside =
       static_cast<double>(std::ranges::count(points, true, &RecordedPoint::set_aside));
@@ -49,9 +90,18 @@ std::vector<RecordedPoint> believed_points(const Evidence& evidence) {
   for (std::uint32_t i = 0; i < points.size(); ++i) {
     if (!points[i].screened) points[i].set_aside = stands_out(points, tree, i);
   }
-  if (evidence.has_pattern || lie_together(points, tree)) return points;
-  std::erase_if(points, [](const RecordedPoint& point) { return point.set_aside; });
-  return points.empty() ? evidence.points : points;
+  if (evidence.has_pattern) return points;
+  const std::vector<std::size_t> sizes = lie_together(points, tree)
+                                             ? group_sizes(points, tree)
+                                             : std::vector<std::size_t>(points.size());
+  const auto in_groups =
+      std::ranges::count_if(sizes, [](auto size) { return size >= least_group; });
+  if (2 * in_groups > std::ranges::count(points, true, &RecordedPoint::set_aside)) return points;
+  std::vector<RecordedPoint> believed;
+  for (std::size_t i = 0; i < points.size(); ++i) {
+    if (!points[i].set_aside || sizes[i] >= least_group) believed.push_back(points[i]);
+  }
+  return believed.empty() ? evidence.points : believed;
 }
 
 }  // namespace adhex::kriging

@@ -8,8 +8,9 @@
 
 namespace adhex::kriging {
 
-/// All points if those that were set aside lie together, or if the others show that the model is
-/// wrong. Otherwise only the others.
+/// All points if the fitted ones show that the model is wrong. So too if most of the others lie
+/// together, in groups that are each off in one direction. Otherwise only the fitted ones and such
+/// groups.
 std::vector<RecordedPoint> believed_points(const Evidence& evidence);
 
 }  // namespace adhex::kriging

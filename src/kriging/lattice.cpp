@@ -138,6 +138,30 @@ double Lattice::spacing() const {
   return least;
 }
 
+std::vector<double> Lattice::distances_from(const std::vector<Point>& places, double most) const {
+  using Arrival = std::pair<double, int>;
+  std::priority_queue<Arrival, std::vector<Arrival>, std::greater<>> arrivals;
+  std::vector<double> distances(nodes_.size(), INFINITY);
+  const auto arrive = [&](int node, double distance) {
+    if (distance <= most && distance < distances[node])
+      arrivals.emplace(distances[node] = distance, node);
+  };
+  for (const Point& place : places) {
+    const Reading reading = reading_at(place);
+    for (int i = 0; i < reading.count; ++i) arrive(reading.nodes[i], 0);
+  }
+  while (!arrivals.empty()) {
+    const auto [distance, node] = arrivals.top();
+    arrivals.pop();
+    if (distance > distances[node]) continue;
+    const Index box = box_of(nodes_[node].cell, stride_);
+    Box{{-1, -1, -1}, {2, 2, 2}}.for_each([&, from = node, so_far = distance](Index step) {
+      if (const int next = node_in(box + step); next >= 0) arrive(next, so_far + gap(from, next));
+    });
+  }
+  return distances;
+}
+
 std::vector<std::vector<int>> Lattice::tiles(int most) const {
   std::vector<int> all(nodes_.size());
   std::iota(all.begin(), all.end(), 0);

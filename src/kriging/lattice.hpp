@@ -51,6 +51,10 @@ class Lattice {
   Reading reading_at(const Point& place) const;
   double time_at(const Reading& reading) const;
 
+  /// The mm through the tissue from each node to the nearest of these places. Beyond `most` it is
+  /// infinite.
+  std::vector<double> distances_from(const std::vector<Point>& places, double most) const;
+
   /// All nodes, in sorted groups of at most `most` that lie close together.
   std::vector<std::vector<int>> tiles(int most) const;
 

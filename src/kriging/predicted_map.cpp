@@ -102,12 +102,19 @@ struct Predictions {
   explicit Predictions(Eigen::Index count)
       : means(count, 4), variances(Eigen::MatrixX2d::Zero(count, 2)) {}
 
+  /// `shares` has a row for each place.
+  Vector blend(const Eigen::MatrixX4d& shares) const {
+    return means.cwiseProduct(shares).rowwise().sum();
+  }
+
   /// Of a blend: its members' own, and their disagreement.
-  Vector variances_with(const Eigen::Vector4d& shares) const {
-    const double physics = shares[plain] + shares[detailed];
-    const Vector blend = means * shares;  // Within the next line, Eigen would redo it for each row.
-    return variances * Eigen::Vector2d(physics, 1 - physics) +
-           (means.colwise() - blend).cwiseAbs2() * shares;
+  Vector variances_with(const Eigen::MatrixX4d& shares) const {
+    const Eigen::ArrayXd physics = shares.col(plain) + shares.col(detailed);
+    const Vector middle = blend(shares);  // Within the next line, Eigen would redo it for each row.
+    const Vector apart =
+        (means.colwise() - middle).cwiseAbs2().cwiseProduct(shares).rowwise().sum();
+    return apart.array() + variances.col(0).array() * physics +
+           variances.col(1).array() * (1 - physics);
   }
 };
 
@@ -143,27 +150,29 @@ class Mapper {
   }
 
   PredictedMap map(const std::vector<RecordedPoint>& held_out) const {
-    const Predictions left_out = cross_validate();
+    std::vector<double> tested;
+    const Predictions left_out = cross_validate(tested);
     const Eigen::MatrixX3d errors =
         left_out.means.leftCols<3>().colwise() - scaled(times_.head(left_out.means.rows()));
     Eigen::Vector3d best = shares_for(errors, {0.6, 0.2, 0.2});
     const bool interpolates = 1 - best[plain] >= effort_.least_share;
     if (!interpolates) best = {1, 0, 0};
     const Eigen::Vector3d without = shares_for(errors, {0, 0.5, 0.5});
-    const Eigen::Vector4d shares(best[plain] * (1 - share_of_detail), best[interpolator],
-                                 best[spline], best[plain] * share_of_detail);
+    const Eigen::MatrixX4d shares = shares_of_nodes(best, std::ranges::max(tested));
     const Predictions nodes =
         predict_nodes(std::span(all_members).first(interpolates || !held_out.empty() ? 3 : 1));
-    const Vector corrections = corrections_of(nodes.means * shares);
+    const Vector corrections = corrections_of(nodes.blend(shares));
     const Vector widths = half_widths(nodes.variances_with(shares));
     PredictedMap map{{corrections.begin(), corrections.end()}, {widths.begin(), widths.end()}};
-    map.scores = {.physics = best[plain],
-                  .points = cloud_.size(),
-                  .taken_back = static_cast<int>(
-                      std::ranges::count(points_, true, &RecordedPoint::set_aside)),
-                  .cross_validated = errors_of(
-                      time_.size * errors * best, time_.size * errors * without,
-                      half_widths(left_out.variances_with({best[0], best[1], best[2], 0})))};
+    map.scores = {
+        .physics = best[plain],
+        .points = cloud_.size(),
+        .taken_back =
+            static_cast<int>(std::ranges::count(points_, true, &RecordedPoint::set_aside)),
+        .cross_validated = errors_of(
+            time_.size * errors * best, time_.size * errors * without,
+            half_widths(left_out.variances_with(
+                Eigen::RowVector4d(best[0], best[1], best[2], 0).replicate(errors.rows(), 1))))};
     if (held_out.empty()) return map;
     const Vector interpolated = corrections_of(nodes.means.leftCols<3>() * without);
     Eigen::MatrixX3d found(held_out.size(), 3);
@@ -278,10 +287,38 @@ class Mapper {
     return found.empty() ? std::vector{0.0} : found;
   }
 
+  /// The interpolators have earned their shares only as far from the points as they were `tested`.
+  /// Further off they know only the mean time, so their shares fade. They also do where the way
+  /// through the tissue is a detour, since the points that seem near lie in another wall.
+  Eigen::MatrixX4d shares_of_nodes(const Eigen::Vector3d& best, double tested) const {
+    constexpr double detour = 1.15;  // Steps between neighbours are up to that much longer.
+    const double slack = lattice_.spacing();
+    const std::vector<double> distances =
+        best[plain] < 1 ? lattice_.distances_from(places_of(points_), 2 * (tested + slack))
+                        : std::vector<double>(lattice_.size(), INFINITY);
+    const auto kept_at = [&](const Point& place, double distance) {
+      if (distance <= slack || !std::isfinite(distance)) return distance <= slack ? 1.0 : 0.0;
+      const double straight = cloud_.gap(place, cloud_.nearest(place, 1)[0]);
+      const double excess =
+          std::max(distance / (tested + slack), (distance - detour * straight) / slack);
+      return std::clamp(2 - excess, 0.0, 1.0);
+    };
+    Eigen::MatrixX4d shares(lattice_.size(), 4);
+    for (int node = 0; node < lattice_.size(); ++node) {
+      const double kept = kept_at(lattice_.position(node), distances[node]);
+      const double physics = 1 - kept * (1 - best[plain]);
+      shares.row(node) << physics * (1 - share_of_detail), kept * best[interpolator],
+          kept * best[spline], physics * share_of_detail;
+    }
+    return shares;
+  }
+
   /// Predicts the first points, each without those that are nearer than one of the map's gaps.
-  Predictions cross_validate() const {
+  /// `tested` gets the mm from each to the nearest point that it was predicted from.
+  Predictions cross_validate(std::vector<double>& tested) const {
     const std::vector<double> radii = gaps();
     Predictions found(std::min(cloud_.size(), effort_.left_out));
+    tested.resize(found.means.rows());
     found.means = trends(recorded_).topRows(found.means.rows());
     in_parallel(found.means.rows(), [&](std::size_t turn) {
       const int point = static_cast<int>(turn);
@@ -292,6 +329,7 @@ class Mapper {
       Rows from = cloud_.around(cloud_[point], static_cast<int>(ball.size()) + 24, 8);
       std::erase_if(
           from, [&](int other) { return other == point || std::ranges::count(ball, other) > 0; });
+      tested[turn] = from.empty() ? 0 : gap(std::ranges::min(from, {}, gap));
       krige(all_members, from, places_[{point}], {point}, found);
     });
     return found;

@@ -180,3 +180,45 @@ def test_too_few_points_give_no_map(local, scarred):
     fit = local.run(fit_to(electrodes(scarred, 5, 5), iterations=1))
     assert "predicted_0" not in fit.arrays
     assert "predicted" not in fit.info["beats"][0]
+
+
+def error_of_fit(fit, truth):
+    return rms(fit.activation() + fit.info["beats"][0]["offset"] - truth)
+
+
+def test_far_from_one_catheter_the_map_is_the_fits(local):
+    truth = true_times(local, 0.9)
+    for seed in range(3):
+        rows = electrodes(
+            truth + np.where(abs(PLACES - [11, 5, 0]).max(-1) < 1.2, 0, np.nan), 25, seed
+        )
+        fit = local.run(fit_to(rows))
+        assert rms(fit["predicted_0"] - truth) < 1.5 * error_of_fit(fit, truth) + NOISE
+
+
+def test_no_time_crosses_a_gap(local):
+    """The paced arm has a bump that no tissue gives, so the interpolators earn a share there."""
+    x, y = PLACES[..., 0], PLACES[..., 1]
+    grid = {"shape": SHAPE, "spacing": SPACING, "mask": (abs(x - 8) > 0.6) | (y > 13)}
+    truth = local.run(sheet(0.45, grid=grid)).activation()
+    truth = truth + 25 * np.exp(-((x - 3) ** 2 + (y - 8) ** 2) / 4)
+    rows = electrodes(truth + np.where((x < 8) | (y > 13), 0, np.nan), 80, 0)
+    fit = local.run(fit_to(rows).replace(grid=grid))
+    assert scores(fit)["physics"] < 0.9
+    beyond = np.where((x > 8) & (y < 9), truth, np.nan)
+    assert rms(fit["predicted_0"] - beyond) < error_of_fit(fit, beyond) + 2
+
+
+def test_neither_a_wrong_time_at_the_stimulus_nor_a_wrong_pair_enters_the_map(local, scarred):
+    rows = electrodes(scarred + np.where(PLACES[..., 1] > 5, 0, np.nan), 50, 0)
+    paced = [[3, 2, 0, scarred[6, 4, 0] + 10]]
+    pair = [[12, 6, 0, scarred[24, 12, 0] + 20], [12.5, 6, 0, scarred[25, 12, 0] - 15]]
+    for wrong in paced, pair:
+        fit = local.run(fit_to(np.vstack([rows, wrong])))
+        assert abs(fit["predicted_0"] - scarred).max() < 4
+
+
+def test_rows_at_one_place_are_held_out_together(local, scarred):
+    fit = local.run(fit_to(np.tile(electrodes(scarred, 40, 0), (3, 1)), held_out=0.3, iterations=2))
+    found = scores(fit)["held_out"]
+    assert found["points"] % 3 == 0 and found["map_rms"] > 0.8 * NOISE

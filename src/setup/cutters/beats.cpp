@@ -18,6 +18,17 @@
 namespace adhex::setup {
 namespace {
 
+/// mm. Rows at one place are held out together, or a fitted one would give its twin away.
+constexpr double width_of_a_place = 1e-3;
+
+bool has_twins(const std::vector<model::Electrode>& electrodes, const Grid& grid) {
+  std::vector<Point> places;
+  for (const model::Electrode& electrode : electrodes)
+    places.push_back(position_of(grid, electrode));
+  std::ranges::sort(places);
+  return std::ranges::adjacent_find(places) != places.end();
+}
+
 using model::Observation;
 
 /// Fewer can't fix a site's place and the tissue as well.
@@ -143,6 +154,9 @@ BeatCutter::BeatCutter(const JobFile& file, int number, ArrayShelf& shelf,
   }
   if (file.kind != JobKind::fit) return;
   beat_.recording = file.fit.recording;
+  if (beat_.held_out > 0 && beat_.recording->held_out_patch == 0 &&
+      has_twins(electrodes().electrodes, problem.grid))
+    beat_.recording->held_out_patch = width_of_a_place;
   beat_.recording->skips_dead_cells = true;
   beat_.recording->parts_unreached = file.purpose != formats::Purpose::misfit;
   beat_.recording->pixelated = has_times(beat_) && observed_ && observed_->resampled() != nullptr;
