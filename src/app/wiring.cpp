@@ -120,13 +120,16 @@ NoticeClock start_notice_clock(Duration notice) {
   return {std::move(given.reading), std::move(over.reading)};
 }
 
-void hand_over_on_notice(os::RealHost& host, node::Node& logic, NoticeClock clock) {
-  host.when_closed(std::move(clock.given), [&] {
+void hand_over_on_notice(os::RealHost& host, node::Node& logic, NoticeClock clock,
+                         Duration notice) {
+  host.when_closed(std::move(clock.given), [&, notice] {
     spdlog::info("it has notice, and hands over");
-    logic.take_notice([&host] {
-      spdlog::info("it has handed everything over");
-      host.stop();
-    });
+    logic.take_notice(
+        [&host] {
+          spdlog::info("it has handed everything over");
+          host.stop();
+        },
+        notice);
   });
   host.when_closed(std::move(clock.over), [&host] {
     spdlog::warn("its notice is over before it has handed everything over, so keep its disk");
@@ -204,7 +207,7 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, const
     keeper.introduce(other.name, other.address);
   };
   Scout scout(host, cluster, place.address, {[&] { return logic.has_leader(); }, introduce});
-  if (clock) hand_over_on_notice(host, logic, std::move(*clock));
+  if (clock) hand_over_on_notice(host, logic, std::move(*clock), own.notice);
   host.run();
   spdlog::info("stopping");
 }

@@ -175,7 +175,10 @@ void ArchivedJob::park() {
   }
   if (!parks_) parks_since_ = around_.host.now();
   parks_ = live->archiving.holds_job = true;
-  if (live->can_yield()) around_.epochs.yield(*live, "it was told to end");
+  if (live->can_be_forced() && live->job.resources.save_every != 0) {
+    const Duration within = live->can_save() ? live->patience(around_.host.now()) : Duration();
+    around_.epochs.force(*live, "it was told to end", within);
+  }
   look();
 }
 

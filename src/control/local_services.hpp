@@ -33,7 +33,7 @@ class LocalServices {
   virtual void rewrite_maps(JobId job) = 0;
   virtual void start_saving(JobId job) = 0;
   virtual void allow_steps(JobId job) = 0;
-  virtual void yield(JobId job, const std::string& cause) = 0;
+  virtual void yield(JobId job, const std::string& cause, std::optional<Duration> within) = 0;
   virtual std::vector<RunningJob> running() const = 0;
 
   // See store::NodeStore.

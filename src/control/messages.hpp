@@ -56,8 +56,9 @@ struct Offer {
   bool has_notice = false;  ///< This process will soon end, so it drains.
   /// Its Member::changes, as it knew them. They name the drain that `drained` is about.
   std::uint64_t changes = 0;
+  Duration notice{};  ///< How long its notice is, if it has one.
   ADHEX_FIELDS(address, machine, incarnation, capacity, numerics, equations, drained, keeper,
-               copies, crash, zone, has_notice, changes)
+               copies, crash, zone, has_notice, changes, notice)
 };
 
 /// A moment on a leader's clock. A message that repeats it was sent later.
@@ -130,7 +131,8 @@ struct Order {
   bool rewrite = false;              ///< A piece of its last save is on no disk.
   bool start_saving = false;         ///< It began on one machine, and a second has joined.
   bool allow_steps = false;          ///< Ends Assignment::withholds_steps.
-  ADHEX_FIELDS(job, epoch, stop, yield, rewrite, start_saving, allow_steps)
+  std::optional<Duration> within;    ///< By when it must give way, saved or not.
+  ADHEX_FIELDS(job, epoch, stop, yield, rewrite, start_saving, allow_steps, within)
 };
 
 struct NoCall {

@@ -7,21 +7,72 @@ namespace {
 
 /// A block that stands at a save's tick packs it before any write shows.
 constexpr Duration longest_packing = std::chrono::seconds(2);
+constexpr int most_failures = 3;
+constexpr Duration rest_after_failures = std::chrono::minutes(1);
 
 }  // namespace
 
-std::uint32_t Departure::halt(Duration now, std::uint32_t first_save, std::uint32_t next,
-                              const Report& report) {
-  if (!deadline_) return 0;  // Or a save that never ends would stop the job for good.
-  const std::uint32_t fastest = first_save + report.fastest_tick;
-  // A block that heard of it too late has gone past, and may not have saved there.
-  if (fastest > halt_) halt_ = 0;
-  if (fastest != halt_ && next > fastest) halt_ = next;
-  const bool is_coming = first_save + report.slowest_tick < halt_ || report.writing ||
-                         std::ranges::binary_search(report.saves, halt_);
-  if (is_coming) last_hope_ = now;
-  if (now - last_hope_ > longest_packing) halt_ = 0;
-  return halt_;
+void Departure::order(const std::string& cause, Duration now, std::optional<Duration> within) {
+  if (!order_) order_ = {cause, now};
+  order_->cause = cause;
+  if (!within || now + *within >= order_->deadline.value_or(Duration::max())) return;
+  if (!order_->deadline) order_->since = now;
+  order_->deadline = now + *within;
+}
+
+void Departure::call_off() {
+  if (order_ && order_->deadline) return;
+  order_.reset();
+  halt_.reset();
+}
+
+bool Departure::is_overdue(Duration now) const {
+  return order_ && order_->deadline && now >= *order_->deadline;
+}
+
+void Departure::halt_at_keep(Duration now, std::uint32_t save) {
+  if (order_) halt_ = {Halt::Kind::keep, save, now, now};
+}
+
+void Departure::halt_at_opening(Duration now, std::uint32_t save) {
+  if (order_) halt_ = {Halt::Kind::opening, save, now, now};
+}
+
+void Departure::follow(Duration now, const std::optional<Places>& places, const Report& report) {
+  if (!order_) return;
+  const auto is = [this](Halt::Kind kind) { return halt_ && halt_->kind == kind; };
+  if (places && !is(Halt::Kind::keep)) {
+    // A block that heard of it too late has gone past.
+    if (places->fastest > halt()) halt_.reset();
+    const bool may_change = !halt_ || (is(Halt::Kind::paced) && places->fastest < halt());
+    if (may_change && places->next > places->fastest)
+      halt_ = {Halt::Kind::paced, places->next, now, now};
+  }
+  if (!halt_) return;
+  const bool approaches = !is(Halt::Kind::keep) && (!places || places->slowest < halt());
+  if (approaches) halt_->approached = now;
+  const bool is_coming = is(Halt::Kind::keep) ? !report.lacks_room : approaches || report.writing;
+  if (is_coming || std::ranges::binary_search(report.saves, halt())) halt_->hoped = now;
+  const bool takes_too_long = now - halt_->approached > longest_stand_;
+  if (takes_too_long) longest_stand_ *= 2;
+  if (takes_too_long || now - halt_->hoped > longest_packing) give_up_halt(now);
+}
+
+void Departure::give_up_halt(Duration now) {
+  halt_.reset();
+  if (++failures_ < most_failures) return;
+  failures_ = 0;
+  hopeless_until_ = now + rest_after_failures;
+  call_off();
+}
+
+/// Once half of the time to a deadline has passed, no better save may come.
+bool Departure::ends_with(std::uint32_t save, Duration now, const std::optional<Places>& places) {
+  hopeless_until_ = {};
+  if (!order_) return false;
+  if (order_->deadline && now - order_->since >= *order_->deadline - now) return true;
+  if (!halt_ || save != halt_->save) return false;
+  return halt_->kind == Halt::Kind::keep || (places && places->fastest == save);
 }
 
 }  // namespace adhex::driver

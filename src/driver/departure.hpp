@@ -1,6 +1,8 @@
-// How an epoch ends for a move. The blocks stop at the next save that they can all still reach, so
-// the next epoch redoes none of their steps. If that save fails they go on to another, and if none
-// is recorded in time the epoch ends all the same, as after a fault.
+// How an epoch ends for a move or a turn. The blocks halt at a save that they can all still reach,
+// and the epoch ends with that save's record, so the next redoes none of their steps. If such saves
+// keep failing, the departure is called off.
+//
+// Only a departure with a deadline ends in any other way, and may then cost work as a fault does.
 #pragma once
 
 #include <optional>
@@ -12,24 +14,54 @@ namespace adhex::driver {
 
 class Departure {
  public:
-  /// Without a `deadline` it waits for a save for as long as that takes.
-  Departure(std::string cause, std::optional<Duration> deadline)
-      : cause_(std::move(cause)), deadline_(deadline) {}
+  /// Where the blocks are in a beat, and where the next save is ordered: all as numbers of saves.
+  struct Places {
+    std::uint32_t slowest = 0;
+    std::uint32_t fastest = 0;
+    std::uint32_t next = 0;
+  };
 
-  const std::string& cause() const { return cause_; }
-  bool has_deadline() const { return deadline_.has_value(); }
-  bool is_overdue(Duration now) const { return deadline_ && now > *deadline_; }
+  /// It may be repeated. The last cause holds, and the earliest deadline.
+  void order(const std::string& cause, Duration now, std::optional<Duration> within);
+  /// Unless it has a deadline.
+  void call_off();
 
-  /// Gives Order::halt. Call it periodically during a beat whose tick 0 has the number
-  /// `first_save`, and in which the save `next` is ordered.
-  std::uint32_t halt(Duration now, std::uint32_t first_save, std::uint32_t next,
-                     const Report& report);
+  bool is_ordered() const { return order_.has_value(); }
+  const std::string& cause() const { return order_.value().cause; }
+  bool is_overdue(Duration now) const;
+  /// Whether its saves have failed so lately that no other departure is worth trying.
+  bool is_hopeless(Duration now) const { return now < hopeless_until_; }
+
+  /// Gives Order::halt.
+  std::uint32_t halt() const { return halt_ ? halt_->save : 0; }
+  /// These two are for a save that is ordered with its stage, so that no block can miss it.
+  void halt_at_keep(Duration now, std::uint32_t save);
+  void halt_at_opening(Duration now, std::uint32_t save);
+  /// Call it periodically. There are `places` while the blocks are known to be in a beat.
+  void follow(Duration now, const std::optional<Places>& places, const Report& report);
+  /// Takes the news that this save is recorded, and says whether the epoch ends with it.
+  bool ends_with(std::uint32_t save, Duration now, const std::optional<Places>& places);
 
  private:
-  std::string cause_;
-  std::optional<Duration> deadline_;
-  std::uint32_t halt_ = 0;
-  Duration last_hope_{};  ///< When the save at `halt_` was last seen to be on its way.
+  struct Wish {
+    std::string cause;
+    Duration since;
+    std::optional<Duration> deadline;
+  };
+  struct Halt {
+    enum class Kind : std::uint8_t { paced, opening, keep };
+    Kind kind;
+    std::uint32_t save;
+    Duration approached;  ///< When some block was last seen before it.
+    Duration hoped;       ///< When the save was last seen to be on its way.
+  };
+  void give_up_halt(Duration now);
+
+  std::optional<Wish> order_;
+  std::optional<Halt> halt_;
+  int failures_ = 0;
+  Duration hopeless_until_{};
+  Duration longest_stand_ = std::chrono::seconds(30);  ///< It doubles whenever it has passed.
 };
 
 }  // namespace adhex::driver

@@ -11,8 +11,8 @@
 namespace adhex::driver {
 namespace {
 
-/// A move waits this long for a save, or twice as long as the work that it would throw away took.
-constexpr Duration yield_patience = std::chrono::seconds(10);
+/// An epoch that runs out of numbers for its saves still has enough for so long.
+constexpr Duration time_of_last_numbers = std::chrono::minutes(10);
 /// A silence that lasts for so many more limits ends the epoch, though the leader finds no fault.
 constexpr int limits_until_verdict = 2;
 /// Blocks that share no ghosts with a failed one never stop. They are given so many limits.
@@ -25,6 +25,8 @@ constexpr Duration opening_patience = std::chrono::seconds(15);
 constexpr Duration timely = std::chrono::seconds(4);
 /// Long enough for what the last record has freed to be deleted.
 constexpr Duration wait_for_room = std::chrono::seconds(4);
+/// By then the third copies have made way too, so a job that still waits can't compute.
+constexpr Duration long_wait_for_room = std::chrono::minutes(1);
 constexpr int most_rounds_planned_at_once = 20'000;
 constexpr double planning_seconds_per_round = 1e-7;
 
@@ -41,6 +43,13 @@ bool has_pass(const Stage& stage, bool sweep::Forward::*flag) {
   };
   return std::ranges::any_of(stage.ops,
                              [&](const Ops& ops) { return std::ranges::any_of(ops, has_it); });
+}
+
+bool has_keep(const Stage& stage, std::uint32_t save) {
+  return std::ranges::any_of(stage.ops.front(), [save](const sweep::Op& op) {
+    const auto* keep = std::get_if<sweep::Keep>(&op);
+    return keep != nullptr && keep->save == save;
+  });
 }
 
 }  // namespace
@@ -157,18 +166,21 @@ void Driver::tick() {
   if (need_ == nullptr) return;
   if (late_.was_absent(host_.now())) root_.forgive();
   report_ = root_.only_report();
+  if (!can_save()) departure_.call_off();
   pace_saves();
+  departure_.follow(host_.now(), places(), report_);
   send_order();
   time_recoveries();
   watch();
   if (!has_ended() && chronicle_.is_copy_due()) leadership_.keep(chronicle_.copy());
   if (!has_ended() && silent_since_) leadership_.suspect(assignment_.id, epoch(), report_.silences);
-  const bool is_late = departure_ && departure_->is_overdue(host_.now());
-  if (!has_ended() && !recording_ && is_late) end_epoch({departure_->cause()});
+  if (!has_ended() && !recording_ && departure_.is_overdue(host_.now()))
+    end_epoch({departure_.cause()});
 }
 
 void Driver::send_order() {
   order_.clock = chronicle_.now();
+  order_.halt = departure_.halt();
   root_.send(order_);
 }
 
@@ -190,8 +202,11 @@ void Driver::advance() {
   ADHEX_CHECK(work_ && need_ != nullptr);
   if (!recording_) {
     if (auto progress = work_->saves.next_record()) {
-      record(std::move(*progress),
-             [this] { departure_ ? end_epoch({departure_->cause()}) : advance(); });
+      const std::uint32_t save = progress->save;
+      record(std::move(*progress), [this, save] {
+        departure_.ends_with(save, host_.now(), places()) ? end_epoch({departure_.cause()})
+                                                          : advance();
+      });
     }
   }
   make_room();
@@ -250,7 +265,8 @@ void Driver::run_program() {
   if (std::exchange(rewrites_maps_, false)) work_->saves.doubt_copies();
   need_ = work_->program.resume();
   if (need_ == nullptr) return finish();
-  if (work_->saves.exhausted()) yield("the epoch has run out of numbers for its saves");
+  if (work_->saves.exhausted())
+    yield("the epoch has run out of numbers for its saves", time_of_last_numbers);
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
   if (std::holds_alternative<AwaitSaved>(*need_)) {
     beat_ended_ = host_.now();
@@ -262,6 +278,8 @@ void Driver::run_program() {
   }
   order_regular_saves();
   fix_saves((*dispatch)->stage);
+  if (const auto keep = work_->saves.next_point(); keep && has_keep((*dispatch)->stage, *keep))
+    departure_.halt_at_keep(host_.now(), *keep);
   ADHEX_CHECK((*dispatch)->stage.number == order_.stage_number + 1);
   order_.stage = encode((*dispatch)->stage);
   order_.stage_number = (*dispatch)->stage.number;
@@ -303,10 +321,23 @@ bool Driver::has_room_for_steps() const {
   return !withholds_steps_ && !report_.lacks_room && !work_->saves.has_skipped_keep();
 }
 
+/// A fit that saves no step still saves its iterations.
+bool Driver::can_save() const {
+  return work_->plan.can_save() && !work_->saves.skips_keeps() &&
+         (!withholds_steps_ || assignment_.job.kind == JobKind::fit) &&
+         !departure_.is_hopeless(host_.now());
+}
+
+std::optional<Departure::Places> Driver::places() const {
+  const auto first = work_->saves.first_save();
+  if (!first || report_.stage != order_.stage_number) return std::nullopt;
+  return {{*first + report_.slowest_tick, *first + report_.fastest_tick, order_.save_plan.next}};
+}
+
 bool Driver::saves_steps() const {
   if (!has_room_for_steps()) return false;
   const std::optional<Duration>& period = work_->fixed.for_archive_alone();
-  return work_->plan.saves() || (work_->plan.can_save() && departure_) ||
+  return work_->plan.saves() || (work_->plan.can_save() && departure_.is_ordered()) ||
          (period && host_.now() - last_record_ >= *period);
 }
 
@@ -325,14 +356,16 @@ void Driver::fix_saves(const Stage& stage) {
     for (const int tick : ticks) plan.owed.push_back(last_fixed_save_ = *first_save + tick);
   }
   const int rounds = assignment_.job.problem.rounds();
-  const bool saves_by_itself = plan.every != 0 && plan.every < rounds && !departure_;
-  if (!saves_steps() || saves_by_itself || rounds <= saves::opening_tick || report_.writing) return;
+  const bool departs = departure_.is_ordered();
+  const bool saves_anyway = report_.writing || (plan.every != 0 && plan.every < rounds);
+  if (!saves_steps() || (saves_anyway && !departs) || rounds <= saves::opening_tick) return;
   const bool after_fault = !assignment_.interruptions.empty() && saves.last_number() == 0;
   const Duration unsaved = now - std::max(last_record_, opened_.value_or(started_));
   const bool is_due =
-      departure_ || (after_fault && !opened_) || work_->fixed.is_overdue(unsaved, report_);
+      departs || (after_fault && !opened_) || work_->fixed.is_overdue(unsaved, report_);
   if (!is_due || !saves.has_unsaved_beats() || saves.rest() != nullptr) return;
   plan.owed.push_back(opening_save_ = *first_save + saves::opening_tick);
+  departure_.halt_at_opening(now, opening_save_);
   pacer_.saved(*(opened_ = now));
 }
 
@@ -357,11 +390,13 @@ void Driver::order_regular_saves() {
 }
 
 void Driver::pace_saves() {
-  order_.halt = 0;
   order_regular_saves();
   const auto first_save = work_->saves.first_save();
   if (!saves_steps() || !first_save || report_.stage != order_.stage_number) return;
-  if (order_.save_plan.every != 0 && !departure_) return;
+  if (order_.save_plan.every != 0 && !departure_.is_ordered()) return;
+  using Haste = saves::SavePacer::Haste;
+  const Haste haste = order_.save_plan.every != 0 ? Haste::behind_writes : Haste::soonest;
+  pacer_.hurry(departure_.is_ordered() ? haste : Haste::none);
   if (last_fixed_save_ > *first_save + report_.slowest_tick && host_.now() - last_record_ < timely)
     pacer_.saved(host_.now());
   sweep::SavePlan& plan = order_.save_plan;
@@ -373,7 +408,6 @@ void Driver::pace_saves() {
   if (last != plan.next && last <= *first_save + report_.fastest_tick) plan.owed.push_back(last);
   std::erase_if(plan.owed,
                 [&](std::uint32_t save) { return save < *first_save + report_.slowest_tick; });
-  if (departure_) order_.halt = departure_->halt(host_.now(), *first_save, plan.next, report_);
 }
 
 void Driver::watch() {
@@ -536,12 +570,10 @@ void Driver::stop_fit() {
   if (work_) work_->program.stop_fit();
 }
 
-void Driver::yield(const std::string& cause) {
-  if (departure_ && departure_->has_deadline()) return;
-  const Duration patience = std::max(yield_patience, 2 * (host_.now() - last_record_));
-  const bool can_save = loaded_ && assignment_.job.resources.save_every != 0;
-  departure_.emplace(cause, host_.now() + (can_save ? patience : Duration()));
-  pacer_.hurry();
+/// Blocks that are still loading have no work to lose.
+void Driver::yield(const std::string& cause, std::optional<Duration> within) {
+  if (!loaded_) within = Duration();
+  if (within || can_save()) departure_.order(cause, host_.now(), within);
 }
 
 /// No saves were fixed as the beat began. If its parts have drifted apart, it has to end first.
@@ -551,10 +583,7 @@ void Driver::allow_steps() {
 }
 
 void Driver::start_saving() {
-  if (departure_) return;
-  departure_.emplace("a second machine has joined, so it can save",
-                     loaded_ ? std::nullopt : std::optional(host_.now()));
-  pacer_.hurry();
+  if (!departure_.is_ordered()) yield("a second machine has joined, so it can save", std::nullopt);
 }
 
 Effort Driver::earlier_effort() const {
@@ -604,6 +633,8 @@ Standing Driver::standing() const {
   standing.fit_phase = program.fit_phase();
   standing.lack = lack_;
   standing.stuck = report_.stuck;
+  standing.cannot_save = !can_save();
+  standing.lacks_room = host_.now() - crowded_since_.value_or(host_.now()) > long_wait_for_room;
   if (withholds_steps_ && standing.note.empty())
     standing.note = "it saves no step, since the disks have no room for one beside its result";
   if (report_.fault) standing.note = report_.fault->message;

@@ -21,7 +21,7 @@ class Driver {
   void hear(const NodeName& from, Report report);
   void stop_fit();
   void rewrite_maps() { rewrites_maps_ = true; }
-  void yield(const std::string& cause);
+  void yield(const std::string& cause, std::optional<Duration> within);
   void start_saving();
   void allow_steps();
   /// Has the workers stop. They keep their blocks for a while, in case a new epoch follows.
@@ -68,6 +68,9 @@ class Driver {
   void handle(const Fault& fault);
   void wait_for_piece(const Fault& fault);
   bool has_room_for_steps() const;
+  /// Whether a departure can expect a save.
+  bool can_save() const;
+  std::optional<Departure::Places> places() const;
   bool saves_steps() const;
   void fix_saves(const Stage& stage);
   bool awaits_opening_save() const;
@@ -113,7 +116,7 @@ class Driver {
   bool stops_fit_ = false;
   bool rewrites_maps_ = false;
   Lack lack_ = Lack::none;
-  std::optional<Departure> departure_;
+  Departure departure_;
   Duration beat_ended_{};
   std::optional<Duration> silent_since_;
   std::optional<Duration> missing_since_;

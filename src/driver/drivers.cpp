@@ -65,8 +65,8 @@ void Drivers::allow_steps(JobId job) {
   if (Driver* driver = jobs_->find(job)) driver->allow_steps();
 }
 
-void Drivers::yield(JobId job, const std::string& cause) {
-  if (Driver* driver = jobs_->find(job)) driver->yield(cause);
+void Drivers::yield(JobId job, const std::string& cause, std::optional<Duration> within) {
+  if (Driver* driver = jobs_->find(job)) driver->yield(cause, within);
 }
 
 std::vector<RunningJob> Drivers::running() const {

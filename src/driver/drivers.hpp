@@ -56,9 +56,9 @@ class Drivers {
   void stop_fit(JobId job);
   /// Has the maps and other registers that saves reuse written again, at the next chance.
   void rewrite_maps(JobId job);
-  /// Has the driver report a Trouble with this cause right after its next save, so that the job
-  /// can be moved with little loss.
-  void yield(JobId job, const std::string& cause);
+  /// Has the driver report a Trouble with this cause once its blocks stand at a recorded save, or
+  /// else `within` this time. Without that it stays, if it can't save. It may be repeated.
+  void yield(JobId job, const std::string& cause, std::optional<Duration> within);
   void start_saving(JobId job);
   /// Ends Assignment::withholds_steps.
   void allow_steps(JobId job);

@@ -67,7 +67,8 @@ class Leader::Parts {
         rebalancer_(host_, members_, job_table_.live(),
                     {std::bind_front(&recovery::Standbys::expect_move, &standbys_),
                      std::bind_front(&Epochs::yield, &epochs_),
-                     std::bind_front(&Epochs::move_now, &epochs_)},
+                     std::bind_front(&Epochs::move_now, &epochs_),
+                     std::bind_front(&Epochs::force, &epochs_)},
                     placer_),
         standbys_(host_, members_, job_table_, placer_),
         named_inputs_(host_, context.records, recorder, job_table_),
@@ -184,7 +185,8 @@ class Leader::Parts {
   /// An epoch that began on one machine saves only to give way to another.
   void start_saving() {
     for (auto& [id, live] : job_table_.live()) {
-      if (live.can_yield()) epochs_.start_saving(live);
+      if (live.can_be_forced() && !live.move.is_ordered() && live.job.resources.save_every != 0)
+        epochs_.start_saving(live);
     }
   }
 

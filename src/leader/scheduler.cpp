@@ -106,10 +106,18 @@ void Scheduler::go_on() {
   for (LiveJob& live : job_table_.started()) {
     if (!live.run.active) continue;
     follow_turn(live, host_.now());
+    if (live.move.is_ordered()) {
+      // A job that can't compute reaches no save.
+      if (stands_idle(live, host_.now()) && !live.outcome())
+        epochs_.interrupt(live, live.move.cause, {});
+      continue;
+    }
+    live.turn.is_resized = false;
     // One that was left to end keeps its turn if the other no longer needs it.
-    if (!live.turn.given_to || live.move.is_ordered()) continue;
+    if (!live.turn.given_to) continue;
     const auto heir = job_table_.live().find(*std::exchange(live.turn.given_to, std::nullopt));
-    if (heir != job_table_.live().end() && heir->second.waiting.want == Want::machines)
+    if (heir != job_table_.live().end() && heir->second.waiting.want == Want::machines &&
+        (live.can_save() || stands_idle(live, host_.now()) || is_about_to_end(live, host_.now())))
       end_turn(live, heir->second);
   }
   if (std::ranges::none_of(job_table_.live(), waits) || gathering()) return pass_.reset();
@@ -372,7 +380,7 @@ bool Scheduler::admit_large(LiveJob& live, Want wanted, Pass& pass) {
   if (due > 0)
     needed = gets_more ? std::max(least, gets_turns ? due : placement::enough_of_due * due) : 0;
   // A job that passes the first in line must be able to make way for it.
-  const bool may_pass = pass.first_large == 0 || live.job.resources.save_every != 0;
+  const bool may_pass = pass.first_large == 0 || live.can_save();
   std::optional<Plan> plan;
   if (room >= needed && may_pass)
     plan = placer_.on_its_own(live, occupancy, pass.allotment.size_of(live, occupancy));
@@ -510,7 +518,8 @@ void Scheduler::resize_jobs(Pass& pass) {
 /// Returns whether the job will soon have its due, or end. It is stopped only for a plan that has
 /// been made: it may not fit on fewer machines, and free ones may have too little memory.
 bool Scheduler::resize(LiveJob& live, bool grows, const Pass& pass) {
-  if (!live.can_yield() || is_about_to_end(live, host_.now())) return true;
+  if (is_about_to_end(live, host_.now())) return true;
+  if (!live.can_yield()) return live.can_save();
   if (host_.now() < live.turn.planned_until) return false;
   Occupancy others(members_, job_table_.live(), host_.name());  // With no memory promised.
   const double held = others.held_by(live);

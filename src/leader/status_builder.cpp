@@ -190,7 +190,11 @@ ClusterStatus StatusBuilder::cluster(const User& user) const {
 std::vector<NodeStatus> StatusBuilder::nodes(const User& user,
                                              const placement::Occupancy& occupancy) const {
   std::map<NodeName, std::vector<JobId>> jobs;
+  std::map<NodeName, JobId> unsaved;
   for (const auto& [id, live] : occupancy.jobs()) {
+    for (const NodeName& node : live->run.placement.nodes) {
+      if (!live->can_save()) unsaved.try_emplace(node, id);
+    }
     if (!may_use(user, job_table_.kept().at(id).summary.queue)) continue;
     for (const NodeName& node : live->run.placement.nodes) jobs[node].push_back(id);
   }
@@ -199,6 +203,12 @@ std::vector<NodeStatus> StatusBuilder::nodes(const User& user,
   for (const auto& [name, node] : members_.nodes()) {
     nodes.push_back({membership::MemberTable::member(name, node), node.record.offer.capacity,
                      occupancy.of(name).reserved, jobs[name], note_on(name, node, host_.now())});
+    if (node.state() == Member::State::draining && unsaved.contains(name) &&
+        nodes.back().note.empty()) {
+      nodes.back().note =
+          fmt::format("its drain waits for job {}, which can't save, and would lose its work",
+                      unsaved.at(name));
+    }
     if (const std::string file = copy_watch_.stuck_file(name);
         !file.empty() && (nodes.back().note.empty() || nodes.back().note.starts_with("slow"))) {
       nodes.back().note = fmt::format("its disk hangs on {}, so that piece may lack a copy", file);

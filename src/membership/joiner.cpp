@@ -104,7 +104,8 @@ control::Offer Joiner::offer() const {
   offer.capacity.volume = settings_.volume;
   offer.crash = settings_.crash;
   offer.zone = settings_.zone;
-  offer.has_notice = has_notice_;
+  offer.has_notice = notice_.has_value();
+  offer.notice = notice_.value_or(Duration());
   offer.keeper = records_.is_keeper();
   offer.drained = offer.drained && !offer.keeper;
   if (const control::TreeNode* self = tree_.state().find(host_.name()))
@@ -122,8 +123,7 @@ bool Joiner::offer_changed() const {
   if (differs(&Capacity::disk, Capacity::precision)) return true;
   // An offer may be lost, so these are repeated until the leader's news show them.
   if (now.copies == control::Copies::two && owes_copies()) return true;
-  if (has_notice_ && tree_.state().find(host_.name())->member.state == Member::State::up)
-    return true;
+  if (notice_ && tree_.state().find(host_.name())->member.state == Member::State::up) return true;
   const bool room_differs = differs(&Capacity::free_disk, 4) ||
                             differs(&Capacity::room, Capacity::precision) ||
                             differs(&Capacity::yieldable, Capacity::precision);

@@ -27,7 +27,7 @@ class Joiner {
   std::uint64_t incarnation() const { return incarnation_; }
   control::Offer offer() const;
   /// Tells the leader that this process will soon end.
-  void take_notice() { has_notice_ = true; }
+  void take_notice(Duration length) { notice_ = length; }
 
   bool is_member(const NodeName& node) const { return tree_.state().find(node) != nullptr; }
   bool takes_part(const NodeName& node) const {
@@ -72,7 +72,7 @@ class Joiner {
   control::LeaderId leader_;
   Duration leader_heard_{};
   bool resigned_ = false;
-  bool has_notice_ = false;
+  std::optional<Duration> notice_;
   control::Offer offered_;
   Duration offered_at_{};
   /// A job changes the room on all its nodes' disks at once, so in a crowd they tell of it in

@@ -183,6 +183,7 @@ void MemberTable::admit(const NodeName& name, Offer offer) {
   const bool same_process = !is_new && record.offer.incarnation == offer.incarnation;
   if (same_process && !record.lapsed && (record.left || !record.down)) {
     offer.has_notice |= record.offer.has_notice;  // An earlier offer may come late.
+    offer.notice = std::max(offer.notice, record.offer.notice);
     const bool is_news =
         offer.has_notice != record.offer.has_notice || offer.copies != record.offer.copies;
     record.offer = offer;

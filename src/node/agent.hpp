@@ -36,7 +36,7 @@ class Agent {
   void recall(JobId job, std::function<void(bool)> answer);
   /// The store's shortfall may have changed.
   void report_copies() { copy_reporter_.wake(); }
-  void take_notice() { joiner_.take_notice(); }
+  void take_notice(Duration length) { joiner_.take_notice(length); }
   bool owes_copies() const { return joiner_.owes_copies(); }
   const View& view() const { return *view_; }
   bool has_leader() const { return joiner_.admitted() && !tree_.orphaned(); }

@@ -103,15 +103,11 @@ void DriverLink::receive(const control::Assign& assign) {
 void DriverLink::receive(const control::Order& order) {
   Driven* driven = find(order.job, order.epoch);
   if (driven == nullptr) return;
-  if (order.stop && !std::exchange(driven->obeyed.stop, true)) services_.stop_fit(order.job);
+  if (order.stop && !std::exchange(driven->has_stopped, true)) services_.stop_fit(order.job);
   if (order.rewrite) services_.rewrite_maps(order.job);
   if (order.allow_steps) services_.allow_steps(order.job);
-  if (order.start_saving && !std::exchange(driven->obeyed.start_saving, true))
-    services_.start_saving(order.job);
-  if (order.yield && !driven->obeyed.yield) {
-    driven->obeyed.yield = order.yield;
-    services_.yield(order.job, *order.yield);
-  }
+  if (order.start_saving) services_.start_saving(order.job);
+  if (order.yield) services_.yield(order.job, *order.yield, order.within);
 }
 
 void DriverLink::receive(const control::Recorded& recorded) {

@@ -45,7 +45,7 @@ class DriverLink final : public driver::Leadership {
     control::Report report;
     Callback recorded;
     control::Backoff sending{300ms, 2s};  ///< Of the call, which may be large.
-    control::Order obeyed;
+    bool has_stopped = false;
     std::function<void(Inputs)> resumed;
     Duration call_takes{};
   };

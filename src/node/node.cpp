@@ -34,8 +34,8 @@ class Node::Parts final : public control::LocalServices {
 
   Agent& agent() { return agent_; }
 
-  void take_notice(const Callback& handed_over) {
-    agent_.take_notice();
+  void take_notice(const Callback& handed_over, Duration length) {
+    agent_.take_notice(length);
     store_.take_notice();
     wait_for_hand_over(handed_over);
   }
@@ -81,7 +81,9 @@ class Node::Parts final : public control::LocalServices {
   void rewrite_maps(JobId job) override { drivers_->rewrite_maps(job); }
   void start_saving(JobId job) override { drivers_->start_saving(job); }
   void allow_steps(JobId job) override { drivers_->allow_steps(job); }
-  void yield(JobId job, const std::string& cause) override { drivers_->yield(job, cause); }
+  void yield(JobId job, const std::string& cause, std::optional<Duration> within) override {
+    drivers_->yield(job, cause, within);
+  }
   std::vector<RunningJob> running() const override { return drivers_->running(); }
 
   void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
@@ -132,7 +134,9 @@ Node::~Node() = default;
 
 const View& Node::view() const { return parts_->agent().view(); }
 
-void Node::take_notice(const Callback& handed_over) { parts_->take_notice(handed_over); }
+void Node::take_notice(const Callback& handed_over, Duration length) {
+  parts_->take_notice(handed_over, length);
+}
 
 bool Node::has_leader() const { return parts_->agent().has_leader(); }
 

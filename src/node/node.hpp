@@ -22,9 +22,9 @@ class Node {
   bool has_leader() const;
   /// Has it ask this node who leads.
   void introduce(const NodeName& node, const std::string& address);
-  /// The process will soon end. `handed_over` runs once nodes that stay have its blocks, its seat
-  /// among the keepers and copies of its pieces, which may be never.
-  void take_notice(const Callback& handed_over);
+  /// The process ends within `length`. `handed_over` runs once nodes that stay have its blocks, its
+  /// seat among the keepers and copies of its pieces, which may be never.
+  void take_notice(const Callback& handed_over, Duration length = std::chrono::seconds(30));
 
  private:
   class Parts;

@@ -37,6 +37,7 @@ void LiveJob::begin_epoch(Placement placement, std::vector<Share> shares, Durati
   run.placement = std::move(placement);
   run.shares = std::move(shares);
   standing.busy.clear();
+  standing.cannot_save = standing.lacks_room = false;
   saved_at = now;
   contact = Contact(now);
   move = {};
@@ -91,6 +92,11 @@ double LiveJob::seconds_left() const {
   const std::size_t blocks = std::max(demand.blocks.size(), run.placement.node_of_block.size());
   const double slower = demand.planner().slowdown(run.placement.node_of_block, run.shares);
   return slower * demand.core_seconds / std::clamp<double>(threads, 1, blocks);
+}
+
+/// Twice as long as the work took that it would throw away.
+Duration LiveJob::patience(Duration now) const {
+  return std::max<Duration>(10s, 2 * (now - saved_at));
 }
 
 bool LiveJob::avoids(const NodeName& node) const {

@@ -62,9 +62,8 @@ struct Troubles {
 };
 
 /// An end of the job's epoch that the leader has asked for. Epochs writes it, and it lasts until
-/// the next epoch begins.
+/// the next epoch begins. One without a deadline is called off if the job can't save.
 struct Move {
-  /// A move only goes on to a later step.
   enum class Step : std::uint8_t {
     none,
     to_save,  ///< A second machine has joined, so the job is to save and go on with both.
@@ -73,6 +72,7 @@ struct Move {
   Step step = Step::none;
   std::string cause;                     ///< Once it is ordered.
   std::optional<Placement> destination;  ///< Where the job is to go, if that is settled.
+  std::optional<Duration> deadline;      ///< By then the epoch ends, saved or not.
 
   bool is_asked() const { return step != Step::none; }
   bool is_ordered() const { return step == Step::ordered; }
@@ -188,10 +188,13 @@ class LiveJob {
   std::optional<Position> saved_position() const;
   /// A fit's last saved iteration, if it has one.
   std::optional<Outcome> preview() const;
-  /// A job that saves nothing would start again from its inputs.
-  bool can_yield() const {
-    return run.active && !move.is_ordered() && !outcome_ && job.resources.save_every != 0;
-  }
+  /// Whether it could stop at a save. Any other job would lose work if it gave up its nodes.
+  bool can_save() const { return job.resources.save_every != 0 && !standing.cannot_save; }
+  bool can_yield() const { return run.active && !move.is_ordered() && !outcome_ && can_save(); }
+  /// Whether it can still be given a deadline.
+  bool can_be_forced() const { return run.active && !move.deadline && !outcome_; }
+  /// How long a job that must leave waits for a save, where nothing else sets the time.
+  Duration patience(Duration now) const;
   /// Its workers have freed all that they had, and the wait may be long.
   bool result_waits() const { return outcome_ && troubles.lacks_copies; }
 

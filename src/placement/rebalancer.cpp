@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "placement/search.hpp"
+#include "placement/turns.hpp"
 #include "placement/units.hpp"
 #include "protocol/cost_model.hpp"
 #include "protocol/work_meter.hpp"
@@ -49,6 +50,9 @@ double share_spent_waiting(const LiveJob& live, const std::set<std::uint32_t>& s
   return busiest > 0 ? 1 - busy[(busy.size() - 1) / 2] / busiest : 0;
 }
 
+/// A small job may be held up for long.
+bool lasts(const LiveJob& live) { return !is_small(live) || live.run.seconds > small_core_seconds; }
+
 double loading_seconds(const Plan& plan) {
   control::Weight all;
   for (const control::Weight& weight : plan.weights) all += weight;
@@ -72,7 +76,7 @@ Rebalancer::Rebalancer(Host& host, const membership::MemberTable& members, LiveJ
 void Rebalancer::tick() {
   follow_jobs();
   const Slice looking;
-  const int blocks = look_around();
+  const int blocks = clear_unfit_nodes() + look_around();
   const Duration pause = std::max<Duration>({least_pause, blocks * 200us, 10 * looking.work()});
   host_.after(pause, lifetime_.bind([this] { tick(); }));
 }
@@ -86,25 +90,48 @@ void Rebalancer::follow_jobs() {
   }
 }
 
-/// Small jobs are neither moved nor counted: they are over before a move would pay. But they
-/// may outlast a notice or be held up, so they do leave a node that drains or is slow.
-int Rebalancer::look_around() {
-  std::vector<LiveJob*> movable;
-  count_walk(live_jobs_, 3);
-  const auto drains = [this](const NodeName& node) {
-    return members_.find(node)->state() == Member::State::draining;
-  };
-  for (auto& [id, live] : live_jobs_) {
-    const bool lasts = !is_small(live) || live.run.seconds > small_core_seconds;
-    if (live.can_yield() && !live.move.is_asked() &&
-        (lasts || std::ranges::any_of(live.run.placement.nodes, drains)))
-      movable.push_back(&live);
-  }
-  if (movable.empty()) return 0;
+Occupancy Rebalancer::occupancy_of_large_jobs() const {
   Occupancy occupancy(members_, host_.name());
   for (const auto& [id, live] : live_jobs_) {
     if (holds_nodes(live) && !is_small(live)) occupancy.add(live);
   }
+  return occupancy;
+}
+
+/// A notice is no longer for many jobs than for one, so all that the slice allows go at once.
+int Rebalancer::clear_unfit_nodes() {
+  std::vector<std::pair<LiveJob*, Eviction>> leaving;
+  count_walk(live_jobs_, 3);
+  for (auto& [id, live] : live_jobs_) {
+    if (auto eviction = eviction_of(live)) leaving.emplace_back(&live, std::move(*eviction));
+  }
+  if (leaving.empty()) return 0;
+  std::ranges::stable_partition(leaving,
+                                [this](const auto& job) { return job.first->id > last_evicted_; });
+  Occupancy occupancy = occupancy_of_large_jobs();
+  int blocks = 0;
+  const Slice slice;
+  for (const auto& [live, eviction] : leaving) {
+    const bool is_counted = occupancy.jobs().contains(live->id);
+    if (is_counted) occupancy.subtract(*live);
+    evict(*live, eviction, occupancy);
+    if (is_counted) occupancy.add(*live);
+    if (!live->move.is_ordered()) blocks += static_cast<int>(live->demand.blocks.size());
+    last_evicted_ = live->id;
+    if (slice.is_over()) break;
+  }
+  return blocks;
+}
+
+/// Small jobs are neither moved nor counted: they are over before a move would pay.
+int Rebalancer::look_around() {
+  std::vector<LiveJob*> movable;
+  count_walk(live_jobs_, 3);
+  for (auto& [id, live] : live_jobs_) {
+    if (live.can_yield() && !live.move.is_asked() && lasts(live)) movable.push_back(&live);
+  }
+  if (movable.empty()) return 0;
+  Occupancy occupancy = occupancy_of_large_jobs();
   const Allotment allotment(live_jobs_, occupancy);
   const auto next = std::ranges::upper_bound(movable, last_looked_at_, {}, &LiveJob::id);
   std::rotate(movable.begin(), next, movable.end());
@@ -141,29 +168,56 @@ std::optional<Plan> Rebalancer::way_out(LiveJob& live, const Occupancy& occupanc
   return plan;
 }
 
-bool Rebalancer::leave_unfit_node(LiveJob& live, const Occupancy& occupancy) {
-  bool has_tried = false;
+/// A job leaves half of a notice for its last pieces to be handed on. One that can't save has
+/// nothing to wait for, unless it may end by then. A drain has no deadline, so it waits for such a
+/// job.
+std::optional<Rebalancer::Eviction> Rebalancer::eviction_of(const LiveJob& live) const {
+  if (!live.can_be_forced()) return std::nullopt;
+  const Duration now = host_.now();
+  std::optional<Eviction> most_urgent;
+  const auto consider = [&](Eviction eviction) {
+    const auto time = [](const Eviction& of) { return of.within.value_or(Duration::max()); };
+    if (!most_urgent || time(eviction) < time(*most_urgent)) most_urgent = std::move(eviction);
+  };
   for (const NodeName& node : live.run.placement.nodes) {
     const membership::MemberEntry& member = *members_.find(node);
-    const bool stalls = member.health.stalls(host_.now());
     const bool drains = member.state() == Member::State::draining;
-    if (!drains && (!stalls || std::exchange(has_tried, true))) continue;
-    const std::string why = stalls ? member.health.slowness(host_.now()) : "is being drained";
-    const std::string cause = fmt::format("{} {}", node, why);
-    if (std::optional<Plan> plan = way_out(live, occupancy, drains)) {
-      move(live, cause, settle(live, std::move(*plan), occupancy), moves_.at_a_save);
-      return true;
+    if (member.health.stalls(now) && (drains || lasts(live)) && live.job.resources.save_every != 0)
+      consider(
+          {fmt::format("{} {}", node, member.health.slowness(now)), drains, live.patience(now)});
+    if (!drains) continue;
+    const std::string cause = node + " is being drained";
+    if (member.record.offer.has_notice) {
+      const Duration half = member.record.offer.notice / 2;
+      const bool waits = live.can_save() || live.seconds_left() < seconds(half);
+      consider({cause, true, waits ? half : Duration()});
+    } else if (live.can_yield()) {
+      consider({cause, true});
+    } else if (stands_idle(live, now)) {
+      consider({cause, true, Duration()});
     }
-    // It then waits for the turn of another job, as after the node's loss.
-    const auto can_yield = [](const auto& job) { return job.second->can_yield(); };
-    if (std::ranges::all_of(occupancy.jobs(), can_yield) &&
-        placer_.plan(live, Occupancy(members_, host_.name()), Occupancy::Scope::up)) {
-      moves_.at_a_save(live, cause, live.run.placement);
-      return true;
-    }
-    if (drains) return false;
   }
-  return false;
+  return most_urgent;
+}
+
+/// Small jobs are not counted, so all would choose one node. Each is placed as its epoch ends.
+void Rebalancer::evict(LiveJob& live, const Eviction& eviction, const Occupancy& occupancy) {
+  std::optional<Placement> destination;
+  if (std::optional<Plan> plan = way_out(live, occupancy, eviction.drains); !plan) {
+    // It then waits for the turn of another job, as after the node's loss.
+    const auto can_save = [](const auto& job) { return job.second->can_save(); };
+    const bool may_wait =
+        (eviction.drains && eviction.within) || std::ranges::all_of(occupancy.jobs(), can_save);
+    if (!may_wait || !placer_.plan(live, Occupancy(members_, host_.name()), Occupancy::Scope::up))
+      return;
+  } else if (lasts(live)) {
+    const Plan settled = settle(live, std::move(*plan), occupancy);
+    watches_.at(live.id).prepared.reset();
+    moves_.prepare(live, settled);
+    destination = settled.placement;
+  }
+  eviction.within ? moves_.by_force(live, eviction.cause, *eviction.within, std::move(destination))
+                  : moves_.at_a_save(live, eviction.cause, std::move(destination));
 }
 
 bool Rebalancer::rearrange(LiveJob& live, const std::vector<Candidate>& nodes) {
@@ -174,8 +228,7 @@ bool Rebalancer::rearrange(LiveJob& live, const std::vector<Candidate>& nodes) {
   Plan plan = rearranged(live.demand, *present);
   const double gain = 1 - plan.seconds / present->seconds;
   if (!policy.advises_between_evaluations({gain, true, loading_seconds(plan)})) return false;
-  move(live, "it runs faster with its blocks placed by the last evaluation", std::move(plan),
-       moves_.at_a_save);
+  move(live, "it runs faster with its blocks placed by the last evaluation", std::move(plan));
   return true;
 }
 
@@ -209,7 +262,6 @@ bool Rebalancer::is_mostly_starved(const LiveJob& live) const {
 
 void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double more) {
   ADHEX_CHECK(live.can_yield() && !occupancy.jobs().contains(live.id));
-  if (leave_unfit_node(live, occupancy)) return;
   const std::vector<Candidate> nodes = occupancy.candidates(live.job, Occupancy::Scope::up);
   if (rearrange(live, nodes)) return;
   Watch& watch = watches_.at(live.id);
@@ -220,8 +272,7 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double more)
   const double roomier = 1 / cramping(*plan, live, occupancy);
   // It may get nowhere as it is, so the policy would never see it make progress.
   if (live.waiting.cramped && std::min(roomier, quicker * roomier) > cost::worth_waiting) {
-    return move(live, "it gets more memory", settle(live, std::move(*plan), occupancy),
-                moves_.at_a_save);
+    return move(live, "it gets more memory", settle(live, std::move(*plan), occupancy));
   }
   double gain = 1 - 1 / (quicker * roomier);
   std::string cause = roomier > quicker ? "it gets more memory"
@@ -249,8 +300,7 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double more)
     at_once = members_.find(slowest)->slow_link || (leaves && redoing < gain * cost::per_save);
   }
   if (watch.policy.advises({gain, !slow.empty(), price})) {
-    move(live, cause, settle(live, std::move(*plan), occupancy),
-         at_once ? moves_.now : moves_.at_a_save);
+    move(live, cause, settle(live, std::move(*plan), occupancy), at_once);
   } else if (watch.policy.is_nearly_sure()) {
     moves_.prepare(live, settle(live, std::move(*plan), occupancy));
   } else {
@@ -269,10 +319,11 @@ Plan Rebalancer::settle(const LiveJob& live, Plan plan, const Occupancy& occupan
   return plan;
 }
 
-void Rebalancer::move(LiveJob& live, const std::string& cause, Plan plan, const Moves::End& end) {
+void Rebalancer::move(LiveJob& live, const std::string& cause, Plan plan, bool at_once) {
   watches_.at(live.id).prepared.reset();
   moves_.prepare(live, plan);
-  end(live, cause, std::move(plan.placement));
+  at_once ? moves_.now(live, cause, std::move(plan.placement))
+          : moves_.at_a_save(live, cause, std::move(plan.placement));
 }
 
 }  // namespace adhex::placement

@@ -20,10 +20,13 @@ class Rebalancer {
   struct Moves {
     /// Has the heirs load their blocks. It binds nobody.
     std::function<void(const LiveJob&, const Plan&)> prepare;
-    /// The two ways to end a job's epoch.
-    using End = std::function<void(LiveJob&, const std::string& cause, Placement destination)>;
-    End at_a_save;
-    End now;
+    /// The ways to end a job's epoch.
+    std::function<void(LiveJob&, const std::string& cause, std::optional<Placement> destination)>
+        at_a_save;
+    std::function<void(LiveJob&, const std::string& cause, Placement destination)> now;
+    std::function<void(LiveJob&, const std::string& cause, Duration within,
+                       std::optional<Placement> destination)>
+        by_force;
   };
   Rebalancer(Host& host, const membership::MemberTable& members, LiveJobs& live_jobs, Moves moves,
              const Placer& placer);
@@ -41,17 +44,26 @@ class Rebalancer {
   };
   void tick();
   void follow_jobs();
-  /// Looks at the next few jobs, and returns how many blocks they have.
+  Occupancy occupancy_of_large_jobs() const;
+  /// These two return how many blocks the jobs have that they looked at.
+  int clear_unfit_nodes();
   int look_around();
+  /// Why a job should leave one of its nodes.
+  struct Eviction {
+    std::string cause;
+    bool drains = false;
+    std::optional<Duration> within;  ///< If it must go even without a save.
+  };
+  std::optional<Eviction> eviction_of(const LiveJob& live) const;
   std::optional<Plan> way_out(LiveJob& live, const Occupancy& occupancy, bool must_leave) const;
-  bool leave_unfit_node(LiveJob& live, const Occupancy& occupancy);
+  void evict(LiveJob& live, const Eviction& eviction, const Occupancy& occupancy);
   bool rearrange(LiveJob& live, const std::vector<Candidate>& nodes);
   double gain_on_trial(const LiveJob& live, const Plan& plan, double present_seconds,
                        const Occupancy& occupancy);
   bool is_mostly_starved(const LiveJob& live) const;
   void look_at(LiveJob& live, const Occupancy& occupancy, double more);
   Plan settle(const LiveJob& live, Plan plan, const Occupancy& occupancy);
-  void move(LiveJob& live, const std::string& cause, Plan plan, const Moves::End& end);
+  void move(LiveJob& live, const std::string& cause, Plan plan, bool at_once = false);
 
   Host& host_;
   const membership::MemberTable& members_;
@@ -60,6 +72,7 @@ class Rebalancer {
   const Placer& placer_;
   std::map<JobId, Watch> watches_;
   JobId last_looked_at_ = 0;
+  JobId last_evicted_ = 0;
   Lifetime lifetime_;
 };
 

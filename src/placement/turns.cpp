@@ -47,7 +47,8 @@ void follow_turn(LiveJob& live, Duration now) {
     since = holds ? since.value_or(now) : std::optional<Duration>();
   };
   follow(live.turn.began, true);
-  follow(live.turn.idle_since, live.paused() || live.standing.lack != Lack::none);
+  follow(live.turn.idle_since,
+         live.paused() || live.standing.lack != Lack::none || live.standing.lacks_room);
   follow(live.turn.ending_since, live.seconds_left() < seconds_worth_a_move);
 }
 
@@ -78,7 +79,7 @@ std::vector<const LiveJob*> turns_to_end(const LiveJob& waiting, const Occupancy
     return job.seconds_left() > seconds(usual_turn);
   };
   const auto gives_way = [&](const LiveJob& job) {
-    if (has_passed(&job) && !can_share) return true;
+    if (has_passed(&job) && !can_share && job.can_save()) return true;
     if (stands_idle(job, now)) return !waiting.turn.was_idle && !can_share;
     if (!job.can_yield() || is_about_to_end(job, now) || waiting.turn.was_idle) return false;
     const Duration lasted = now - job.turn.began.value_or(now);

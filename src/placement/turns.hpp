@@ -13,7 +13,7 @@ namespace adhex::placement {
 void follow_turn(LiveJob& live, Duration now);
 /// It is better left to end than moved.
 bool is_about_to_end(const LiveJob& live, Duration now);
-/// It has long waited for its caller or for a lost piece, and computes nothing.
+/// It has long waited for its caller, a lost piece or room on the disks, and computes nothing.
 bool stands_idle(const LiveJob& live, Duration now);
 
 /// Whether the waiting job could start without those jobs.

@@ -82,8 +82,7 @@ bool may_share(const LiveJob& live, const LiveJob& other, const Occupancy& occup
   if (is_small(live) || is_small(other) || other.paused()) return true;
   const Unit& unit = unit_of(live, occupancy);
   return (unit.least <= unit.machine.threads && other.run.placement.nodes.size() == 1) ||
-         other.job.resources.save_every == 0 ||
-         unit.least + unit_of(other, occupancy).least > occupancy.threads();
+         !other.can_save() || unit.least + unit_of(other, occupancy).least > occupancy.threads();
 }
 
 Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
@@ -96,7 +95,7 @@ Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
   std::map<std::string_view, Party> parties;
   const auto add = [&](const LiveJob& live, double threads, Party& party) {
     dues_[live.id] = {&live, threads};
-    if (live.job.resources.save_every != 0 || !holds_nodes(live))
+    if (live.can_save() || !holds_nodes(live))
       party.growing.emplace_back(!is_long(live, threads), live.id);
     party.threads += threads;
     left -= threads;
@@ -105,7 +104,7 @@ Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
     if (is_small(live) || live.demand.blocks.empty()) continue;
     Party& party = parties[live.user];
     if (holds_nodes(live) && !live.turn.given_to) {
-      const bool is_fixed = live.job.resources.save_every == 0;
+      const bool is_fixed = !live.can_save();
       add(live, is_fixed ? occupancy.held_by(live) : least_of(live), party);
     } else if (wants_machines(live, live_jobs)) {
       party.waiting.push_back(&live);

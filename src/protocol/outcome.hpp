@@ -72,8 +72,10 @@ struct Standing {
   Lack lack = Lack::none;
   std::optional<NodeName> stuck;  ///< A node that has long tried in vain to write or read a piece.
   std::string fit_phase;          ///< The name of what a fit is doing, for the user.
+  bool cannot_save = false;       ///< So it would lose work if it gave up its nodes now.
+  bool lacks_room = false;  ///< It has long waited for room on the disks, and computes nothing.
   ADHEX_FIELDS(position, saved, fraction_done, waiting_for, note, effort, rates, cell_steps_left,
-               busy, unused, beats_at_once, lack, stuck, fit_phase)
+               busy, unused, beats_at_once, lack, stuck, fit_phase, cannot_save, lacks_room)
 };
 
 struct Recovery {

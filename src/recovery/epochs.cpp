@@ -147,8 +147,16 @@ void Epochs::yield(LiveJob& live, const std::string& cause, std::optional<Placem
   send_order(live);
 }
 
+void Epochs::force(LiveJob& live, const std::string& cause, Duration within,
+                   std::optional<Placement> destination) {
+  ADHEX_CHECK(live.can_be_forced());
+  spdlog::info("job {} is to give way within {:.0f} s: {}", live.id, seconds(within), cause);
+  live.move = {Move::Step::ordered, cause, std::move(destination), host_.now() + within};
+  send_order(live);
+}
+
 void Epochs::start_saving(LiveJob& live) {
-  ADHEX_CHECK(live.can_yield());
+  ADHEX_CHECK(live.run.active && !live.move.is_ordered());
   live.move.step = Move::Step::to_save;
   send_order(live);
 }
@@ -185,13 +193,16 @@ bool Epochs::has_lost_an_item(const LiveJob& live) const {
 }
 
 void Epochs::send_order(const LiveJob& live) {
+  std::optional<Duration> within;
+  if (live.move.deadline) within = std::max(*live.move.deadline - host_.now(), Duration());
   const control::Order order{live.id,
                              live.run.epoch,
                              job_table_.kept().at(live.id).stop,
                              live.move.is_ordered() ? std::optional(live.move.cause) : std::nullopt,
                              has_lost_an_item(live),
                              live.move.step == Move::Step::to_save,
-                             live.contact.room_for_steps == RoomForSteps::found};
+                             live.contact.room_for_steps == RoomForSteps::found,
+                             within};
   if (!live.run.active) return;
   const auto tell = [this, order, driver = live.run.placement.nodes.front()] {
     send(host_, driver, order);
@@ -366,6 +377,10 @@ void Epochs::hear(LiveJob& live, const Standing& standing) {
       host_.now() - live.contact.placed_at < limits_until_missed * detector_.silence()) {
     live.standing.lack = before.lack;
     live.standing.note = before.note;
+  }
+  if (live.move.is_ordered() && !live.move.deadline && !live.can_save()) {
+    spdlog::info("job {} can't save, so it stays, though {}", live.id, live.move.cause);
+    live.move = {};
   }
   if (placement::Contact& contact = live.contact; host_.now() >= contact.next_offered_at) {
     contact.offered = std::exchange(contact.next_offered, standing.position);

@@ -17,10 +17,13 @@ class Epochs {
          const timeline::Copies& timelines, bool temporary);
 
   void begin(placement::LiveJob& live, Placement placement, std::vector<Share> shares);
-  /// Asks the driver to end its epoch after its next save.
+  /// Asks the driver to end its epoch at a save. That is called off if the job can't save.
   void yield(placement::LiveJob& live, const std::string& cause,
              std::optional<Placement> destination = {});
-  /// The same, but no other job waits for it, so it throws no work away.
+  /// The same, but the epoch ends `within` this time, saved or not.
+  void force(placement::LiveJob& live, const std::string& cause, Duration within,
+             std::optional<Placement> destination = {});
+  /// As yield(), but no other job waits for it, and it may still be given another order.
   void start_saving(placement::LiveJob& live);
   /// The same without waiting: the job goes back to its last save.
   void move_now(placement::LiveJob& live, const std::string& cause, Placement destination);

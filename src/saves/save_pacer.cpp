@@ -72,7 +72,7 @@ int SavePacer::Beat::spacing_at(int tick) const {
 
 std::optional<int> SavePacer::choose_tick(int fastest, double waited, double interval) const {
   const int tick = soonest_tick(fastest);
-  if (hurried_) return tick;
+  if (haste_ != Haste::none) return tick;
   const auto due = [&](int at) {
     return waited + (at - fastest) / std::max(ticks_per_second_, 1e-3);
   };
@@ -119,7 +119,7 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
     if (tick && first_save + soonest_tick(*tick) < next_) next_ = first_save + *tick;
   }
   // Blocks would wait for the last save to be written, and one slow disk would hold up the job.
-  if (report.writing) return next_;
+  if (report.writing && haste_ != Haste::behind_writes) return next_;
   // One that was missed never completes. A slower team may not even pass it for long.
   const double overdue = std::clamp(4 * report.save_seconds, overdue_after, given_up_after);
   const bool finished = next_ <= recorded || std::ranges::binary_search(report.saves, next_) ||
@@ -135,7 +135,7 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
   if (!tick || *tick >= 2 * beat.segments.rounds) return next_;
   // One that is still being written when the beat ends is never recorded, and holds up the result.
   const int left = 2 * beat.segments.rounds - *tick;
-  if (!hurried_ && left < beat.segments.rounds &&
+  if (haste_ == Haste::none && left < beat.segments.rounds &&
       left < last_margin * report.save_seconds * peak_rate_)
     return next_;
   reached_ = false;

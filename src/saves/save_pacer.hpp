@@ -43,7 +43,12 @@ class SavePacer {
     wary_until_ = now + std::chrono::minutes(1);
     starved_ = starved;
   }
-  void hurry() { hurried_ = true; }
+  enum class Haste : std::uint8_t {
+    none,
+    soonest,        ///< The next save comes as soon as the last is written.
+    behind_writes,  ///< Regular saves may never leave such a moment, so it waits for none.
+  };
+  void hurry(Haste haste) { haste_ = haste; }
 
  private:
   void measure(Duration now, std::uint32_t save);
@@ -58,7 +63,7 @@ class SavePacer {
   double wait_for_fold_ = 0;  ///< In seconds.
   std::uint32_t next_ = 0;
   bool reached_ = false;
-  bool hurried_ = false;
+  Haste haste_ = Haste::none;
   bool starved_ = false;
   bool moving_ = false;  ///< Whether the blocks have left the tick at which they began.
   /// The fastest block's place, as a save number, when it was last seen to move.

@@ -36,6 +36,11 @@ class SaveTracker {
   void skip_keep() { has_skipped_keep_ = true; }
   /// Whether the last keep() is on two machines, and recorded if it was to be.
   bool kept() const;
+  bool skips_keeps() const { return has_skipped_keep_; }
+  /// The number of the last keep() with a point, until that is recorded.
+  std::optional<std::uint32_t> next_point() const {
+    return commit_ ? std::optional(commit_->save) : std::nullopt;
+  }
   /// Of the kept registers.
   Manifest manifest() const { return manifest_of(kept_); }
 

@@ -203,7 +203,7 @@ void LocalBlocks::serve(std::size_t index, const sweep::Request& request) {
                         [&](sweep::Flush* flush) { save_io_.flush(index, *flush, go_on); },
                         [&](sweep::Deliver* pieces) { save_io_.deliver(index, *pieces, go_on); },
                         [&](sweep::Save* save) {
-                          const bool halts = halt_ != 0 && save->number == halt_ && !save->precious;
+                          const bool halts = halt_ != 0 && save->number == halt_;
                           save_io_.save(index, std::move(*save));
                           halts ? halted_.push_back(go_on) : go_on();
                         }},

@@ -32,7 +32,9 @@ class Rig : driver::Leadership, store::Pieces {
     return saves::decode_state(progress ? progress->state : Bytes()).fit;
   }
   void stop_fit() { drivers_->stop_fit(drivers_->running().at(0).job); }
-  void yield(const std::string& cause) { drivers_->yield(drivers_->running().at(0).job, cause); }
+  void yield(const std::string& cause, std::optional<Duration> within = {}) {
+    drivers_->yield(drivers_->running().at(0).job, cause, within);
+  }
   void start_saving() { drivers_->start_saving(drivers_->running().at(0).job); }
   void allow_steps() { drivers_->allow_steps(drivers_->running().at(0).job); }
   void rewrite_maps() { drivers_->rewrite_maps(drivers_->running().at(0).job); }

@@ -511,15 +511,15 @@ TEST(UnsavedStretches, ASecondMachineCostsAJobWithAnIslandNoWork) {
   }
 }
 
-TEST(UnsavedStretches, ItStillGivesWayToAnotherJob) {
+TEST(UnsavedStretches, ItStillGivesWayIfItMust) {
   const Outcome calm = outcome_of(with_an_island());
   Rig rig(cut(with_an_island()), 4);
   start_alone(rig, calm);
   rig.start_saving();
-  rig.yield("it gave up memory");
+  rig.yield("n1 has notice", 10s);
   rig.run();
   expect_same(rig, calm);
-  EXPECT_EQ(rig.troubles.at(0).cause, "it gave up memory");
+  EXPECT_EQ(rig.troubles.at(0).cause, "n1 has notice");
 }
 
 TEST(UnsavedStretches, AnIslandIsSavedAgainOnceSlowDisksHaveRecovered) {

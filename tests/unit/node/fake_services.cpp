@@ -126,6 +126,12 @@ void FakeServices::start(const Assignment& assignment) {
                                                      assignment.epoch)));
 }
 
+void FakeServices::yield(JobId job, const std::string& cause, std::optional<Duration> within) {
+  Run& run = runs_.at(job);
+  if (within) run.deadline = std::min(run.deadline, host_.now() + *within);
+  if (within || !stage_.unsaved.contains(job)) run.yield = cause;
+}
+
 void FakeServices::end(JobId job) {
   if (const auto run = runs_.extract(job)) release_threads(run.mapped());
 }
@@ -173,6 +179,9 @@ void FakeServices::tick(JobId job, Epoch epoch) {
     return;
   }
   run.moved_at = host_.now();
+  run.standing.cannot_save = stage_.unsaved.contains(job);
+  if (host_.now() >= run.deadline && !run.recording) return conclude(run, Trouble{run.yield});
+  if (run.standing.cannot_save && run.deadline == Duration::max()) run.yield.clear();
   if (host_.now() < run.ready_at) return;
   const std::vector<NodeName>& nodes = run.assignment.placement.nodes;
   run.standing.lack = stage_.stranded.contains(job) ? Lack::stranded : stage_.lack;
@@ -191,7 +200,8 @@ void FakeServices::tick(JobId job, Epoch epoch) {
     conclude(run, Trouble{.cause = "the ledger is off", .unsound = true});
   } else if (!run.recording && (run.standing.fraction_done >= 1 || run.stop)) {
     conclude(run, std::nullopt);
-  } else if (!run.recording && host_.now() - run.saved_at >= stage_.save_every) {
+  } else if (!run.recording && !run.standing.cannot_save &&
+             host_.now() - run.saved_at >= stage_.save_every) {
     save(run);
   }
 }

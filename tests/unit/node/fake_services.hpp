@@ -28,6 +28,7 @@ struct Stage {
   std::set<Hash> missing_inputs;
   std::set<JobId> unsound;
   std::set<JobId> seem_done;          ///< They show 100% all along.
+  std::set<JobId> unsaved;            ///< They can't save.
   bool counts_beats = false;          ///< In positions, as a forward run does.
   std::vector<JobId> on_one_machine;  ///< Some piece of each of these is. 0 stands for inputs.
   std::set<ItemId> items_on_one_machine;
@@ -66,7 +67,7 @@ class FakeServices final : public control::LocalServices {
   void start_saving(JobId job) override {
     if (!stage_.drifts) runs_.at(job).yield = "a second machine has joined";
   }
-  void yield(JobId job, const std::string& cause) override { runs_.at(job).yield = cause; }
+  void yield(JobId job, const std::string& cause, std::optional<Duration> within) override;
   std::vector<RunningJob> running() const override;
   void find_inputs(const std::string& owner, const std::vector<Hash>& contents,
                    std::function<void(std::vector<Hash>)> done) override;
@@ -115,6 +116,7 @@ class FakeServices final : public control::LocalServices {
     bool over = false;
     bool stop = false;
     std::string yield;
+    Duration deadline = Duration::max();
   };
   void tick(JobId job, Epoch epoch);
   void advance(Run& run);
