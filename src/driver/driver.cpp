@@ -321,11 +321,11 @@ bool Driver::has_room_for_steps() const {
   return !withholds_steps_ && !report_.lacks_room && !work_->saves.has_skipped_keep();
 }
 
-/// A fit that saves no step still saves its iterations.
+/// A fit that saves no step still saves the iterations of its first search.
 bool Driver::can_save() const {
-  return work_->plan.can_save() && !work_->saves.skips_keeps() &&
-         (!withholds_steps_ || assignment_.job.kind == JobKind::fit) &&
-         !departure_.is_hopeless(host_.now());
+  if (!work_->plan.can_save() || departure_.is_hopeless(host_.now())) return false;
+  if (assignment_.job.kind != JobKind::fit) return !withholds_steps_;
+  return !work_->program.has_searched() || !work_->saves.skips_keeps();
 }
 
 std::optional<Departure::Places> Driver::places() const {

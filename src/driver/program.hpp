@@ -36,6 +36,8 @@ class Program {
   /// Of the whole job, once this epoch has computed `cell_steps`.
   double fraction_done(std::uint64_t cell_steps) const;
 
+  /// Whether a fit's first search is over.
+  bool has_searched() const { return runner_.state.fit.ending.has_value(); }
   /// Empty unless the job is a fit.
   std::string_view fit_phase() const { return fit_ ? fit_->phase_name() : ""; }
 

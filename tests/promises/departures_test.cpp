@@ -22,6 +22,7 @@ class Departures : public ::testing::Test {
   void start(const Scene& scene, double seconds) {
     if (!calm) calm = outcome_of(scene);
     rig.emplace(cut(scene), 3);
+    rig->tells_causes = true;
     for (const char* node : {"n0", "n1", "n2"})
       rig->world.host(node).slowness = 2 * seconds / calm->seconds;
   }
