@@ -31,7 +31,7 @@ double ample_core_seconds(const Job& job) {
 
 /// It is 1 if the job does not fit there. A node that has not told of its disk has any.
 double recomputations_on(const Job& job, std::size_t nodes, const Capacity& node) {
-  const Share machine{node.memory, node.disk > 0 ? node.free_disk : any_disk, node.threads};
+  const Share machine{node.memory, node.disk > 0 ? node.room_for_saves() : any_disk, node.threads};
   const auto plan = CheckpointPlanner(plan_terms(job), block_weights(job, footprints(job)),
                                       guess_awake(job), {.single_machine = nodes == 1})
                         .plan_on(nodes, machine);

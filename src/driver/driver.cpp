@@ -210,6 +210,7 @@ void Driver::advance() {
     }
   }
   make_room();
+  make_room_for_steps();
   if (has_ended()) return;
   auto* const* dispatch = std::get_if<Dispatch*>(need_);
   if (auto* const* cotangents = std::get_if<AwaitCotangents*>(need_)) {
@@ -243,6 +244,20 @@ void Driver::make_room() {
   if (!crowded_since_) crowded_since_ = host_.now();
   if (host_.now() - *crowded_since_ < wait_for_room) return;
   if (auto progress = work_->saves.drop_checkpoints(films)) record(std::move(*progress), [] {});
+}
+
+/// A save needs all its checkpoints, so once one has found no room, no later one would.
+void Driver::make_room_for_steps() {
+  const auto first_save = work_->saves.first_save();
+  if (has_ended() || recording_ || !first_save || !has_room_for_steps()) return;
+  const std::uint32_t handled = std::max({*first_save, crowded_out_, work_->saves.last_number()});
+  if (report_.crowded_out <= handled) return;
+  crowded_out_ = report_.crowded_out;
+  if (thinned_ && host_.now() - *thinned_ < wait_for_room) return;
+  thinned_ = host_.now();
+  std::optional<Progress> progress = work_->saves.thin_out();
+  order_.save_plan.sparse_until = work_->saves.sparse_until();
+  if (progress) record(std::move(*progress), [this] { advance(); });
 }
 
 void Driver::pause(AwaitCotangents& need) {

@@ -58,6 +58,7 @@ class Driver {
   void send_order();
   void advance();
   void make_room();
+  void make_room_for_steps();
   void pause(AwaitCotangents& need);
   void run_program();
   void finish();
@@ -127,6 +128,8 @@ class Driver {
   };
   std::optional<FailedCheck> failed_check_;
   std::optional<Duration> crowded_since_;
+  std::uint32_t crowded_out_ = 0;  ///< As last reported.
+  std::optional<Duration> thinned_;
 
   Duration started_;
   Duration last_record_;

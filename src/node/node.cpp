@@ -49,6 +49,7 @@ class Node::Parts final : public control::LocalServices {
     offer.capacity.disk = store_.most_room();
     offer.capacity.room = store_.room_for_results();
     offer.capacity.yieldable = store_.yieldable();
+    offer.capacity.yieldable_to_saves = store_.yieldable_to_saves();
     offer.capacity.removable = store_.removable();
     if (made_with_one_machine_ && store_.lacks_second_copies())
       offer.copies = control::Copies::second_due;

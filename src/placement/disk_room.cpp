@@ -16,6 +16,15 @@ std::uint64_t share_of(const Capacity& capacity, std::uint64_t part, When when) 
   return capacity.room / part + *capacity.removable;
 }
 
+std::uint64_t yieldable_of(const Capacity& capacity, When when) {
+  if (when == When::now_for_saves) return capacity.yieldable_to_saves;
+  return when == When::now ? capacity.yieldable : 0;
+}
+
+bool takes_pieces(const Occupancy::Use& use) {
+  return use.node->state() == Member::State::up && !use.node->disk_fails();
+}
+
 }  // namespace
 
 std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy, When when,
@@ -25,8 +34,7 @@ std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy, When when
   std::map<std::uint64_t, std::uint64_t> sharers;
   std::set<std::string_view> zones_in_use;
   for (const auto& [name, use] : occupancy.uses()) {
-    const bool takes_pieces = use.node->state() == Member::State::up && !use.node->disk_fails();
-    if (when <= When::now_for_saves ? !takes_pieces : use.node->record.left) continue;
+    if (when <= When::now_for_saves ? !takes_pieces(use) : use.node->record.left) continue;
     if (use.capacity().disk == 0) return std::nullopt;
     if (!use.node->record.draining) zones_in_use.insert(use.node->record.offer.zone);
     offers.push_back(&use.node->record.offer);
@@ -49,8 +57,8 @@ std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy, When when
     all += bytes;
     machines[offer->machine] += bytes;
     zones[zone] += bytes;
-    thirds[zone] += when == When::now ? capacity.yieldable : 0;
-    yieldable += when == When::now ? capacity.yieldable : 0;
+    thirds[zone] += yieldable_of(capacity, when);
+    yieldable += yieldable_of(capacity, when);
   }
   if (machines.size() < (when == When::now_for_saves ? 2 : 1)) return std::nullopt;
   // The largest one's share of the third copies can be given up by the others in its place.
@@ -64,6 +72,28 @@ std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy, When when
   for (const auto& [zone, bytes] : zones)
     most = std::min(most, bytes + std::max(3 * thirds.at(zone), yieldable) - yieldable);
   return most;
+}
+
+std::map<NodeName, double> unmatched_disks(const Occupancy& occupancy) {
+  count_work(occupancy.uses().size() * std::chrono::nanoseconds(300));
+  std::map<std::string_view, std::uint64_t> machines;
+  std::map<std::string_view, std::uint64_t> zones;
+  std::uint64_t all = 0;
+  for (const auto& [name, use] : occupancy.uses()) {
+    if (!takes_pieces(use)) continue;
+    const std::uint64_t bytes = use.capacity().all_room_for_saves();
+    machines[use.node->record.offer.machine] += bytes;
+    zones[use.node->record.offer.zone] += bytes;
+    all += bytes;
+  }
+  std::map<NodeName, double> parts;
+  for (const auto& [name, use] : occupancy.uses()) {
+    if (machines.size() < 2 || !takes_pieces(use)) continue;
+    const control::Offer& offer = use.node->record.offer;
+    const std::uint64_t own = zones.size() > 1 ? zones.at(offer.zone) : machines.at(offer.machine);
+    if (own > all - own) parts[name] = static_cast<double>(all - own) / static_cast<double>(own);
+  }
+  return parts;
 }
 
 std::optional<std::string> outgrows_disks(const control::Demand& demand,

@@ -1,5 +1,6 @@
-// Whether the disks can take a job's inputs and result. A job that they can't take would fill them
-// and wait, and every other with it.
+// The disks' room for two copies, over the whole cluster. Third copies count as room, since they make
+// way. A job whose inputs and result the disks can't take would fill them and wait, and every other
+// with it.
 #pragma once
 
 #include <optional>
@@ -18,8 +19,8 @@ std::optional<std::string> outgrows_disks(const control::Demand& demand,
                                           const Occupancy& occupancy);
 
 enum class When : std::uint8_t {
-  now,             ///< As the disks that take pieces last said, if third copies make way.
-  now_for_saves,   ///< Which must leave more free, displace nothing, and need two machines.
+  now,             ///< As the disks that take pieces last said.
+  now_for_saves,   ///< Which must leave more free, and need two machines.
   without_pieces,  ///< Beside the other files of all members' disks.
   empty,
 };
@@ -27,5 +28,9 @@ enum class When : std::uint8_t {
 /// or on the only one. Nothing if that is not known.
 std::optional<std::uint64_t> room_on_disks(const Occupancy& occupancy, When when = When::now,
                                            const std::set<JobId>& without_saves_of = {});
+
+/// Each piece needs a copy in another zone, or else on another machine. So one that has more room
+/// for saves than all others together can use only a part. This gives its nodes, with that part.
+std::map<NodeName, double> unmatched_disks(const Occupancy& occupancy);
 
 }  // namespace adhex::placement

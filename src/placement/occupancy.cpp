@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "placement/disk_room.hpp"
 #include "protocol/cost_model.hpp"
 #include "protocol/crowd.hpp"
 #include "protocol/work_meter.hpp"
@@ -207,11 +208,15 @@ std::vector<Candidate> Occupancy::candidates(const Job& job, Scope scope) const 
 /// grow about as the memory that a job needs. The copies of jobs that run elsewhere count as free,
 /// since a plan leaves half of its share for such. So do the saves of jobs that have ended.
 std::uint64_t Occupancy::disk_for(const LiveJob& live, const control::Weight& weight,
-                                  const Use& use) const {
-  std::uint64_t free = use.capacity().free_disk;
+                                  const NodeName& node) const {
+  const Use& use = uses_.at(node);
+  std::uint64_t free = use.capacity().room_for_saves();
   for (const auto& [id, bytes] : use.capacity().checkpoints)
     free += id == live.id || use.jobs.contains(id) ? 0 : bytes;
-  free = std::max(less(free, use.kept_for_waiting), use.capacity().free_disk);
+  free = std::max(less(free, use.kept_for_waiting), use.capacity().room_for_saves());
+  if (!unmatched_) unmatched_ = unmatched_disks(*this);
+  if (unmatched_->contains(node))
+    free = static_cast<std::uint64_t>(static_cast<double>(free) * unmatched_->at(node));
   const auto by_size = __uint128_t{free} * weight.least() / (weight.least() + use.needed);
   return std::max(free / (use.jobs.size() + 1), static_cast<std::uint64_t>(by_size));
 }
@@ -237,7 +242,7 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan) cons
     // In a wide job nearly all ghosts come from other nodes, and a kept one is sent only once.
     if (crowd::is_large(plan.weights.size())) wanted += room_for_ghosts(live.demand, weight);
     shares.push_back(
-        {std::min(wanted, most), disk_for(live, weight, use), use.capacity().threads, most});
+        {std::min(wanted, most), disk_for(live, weight, plan.placement.nodes[node]), use.capacity().threads, most});
   }
   // Room for a lost node's blocks means a shorter tape, and so more checkpoints to save. On a unit
   // that would slow every job, to spare a few jobs some recomputation.
@@ -292,9 +297,8 @@ const Share& Occupancy::typical_machine() const {
   std::vector<Share> machines;
   for (const auto& [name, use] : uses_) {
     if (!use.up()) continue;
-    Share& machine = machines.emplace_back(
-        Share{use.capacity().memory, use.capacity().free_disk, use.capacity().threads});
-    for (const auto& [id, bytes] : use.capacity().checkpoints) machine.disk += bytes;
+    const Capacity& capacity = use.capacity();
+    machines.push_back({capacity.memory, capacity.all_room_for_saves(), capacity.threads});
   }
   if (machines.empty()) machines.emplace_back();
   const auto median = [&](auto field) {

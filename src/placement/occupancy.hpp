@@ -96,7 +96,7 @@ class Occupancy {
   void level_speeds();
   double slowdown_with(const LiveJob& live, const Placement& placement,
                        const std::vector<Share>& shares) const;
-  std::uint64_t disk_for(const LiveJob& live, const control::Weight& weight, const Use& use) const;
+  std::uint64_t disk_for(const LiveJob& live, const control::Weight& weight, const NodeName& node) const;
 
   NodeName leader_;
   bool single_machine_;
@@ -105,6 +105,7 @@ class Occupancy {
   std::map<JobId, double> held_;
   bool is_shared_ = false;  ///< The cluster has several large jobs, running or not.
   mutable std::optional<Share> typical_;
+  mutable std::optional<std::map<NodeName, double>> unmatched_;  ///< See unmatched_disks().
 };
 
 /// Whether the job's placement still reserves memory and threads.

@@ -30,12 +30,11 @@ bool disks_can_keep(const std::vector<const LiveJob*>& jobs, const Occupancy& oc
   std::uint64_t room = 0;
   std::uint64_t kept = 0;
   for (const auto& [name, use] : occupancy.uses()) {
-    room += use.capacity().free_disk;
+    if (!use.up()) continue;
+    room += use.capacity().all_room_for_saves();
     kept += use.kept_for_waiting;
-    for (const auto& [id, bytes] : use.capacity().checkpoints) {
-      room += bytes;
+    for (const auto& [id, bytes] : use.capacity().checkpoints)
       kept += bytes * std::ranges::count(jobs, id, &LiveJob::id);
-    }
   }
   return 4 * kept <= room;
 }

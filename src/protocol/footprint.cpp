@@ -249,8 +249,9 @@ Footprint footprint_of_cells(const Job& job, const model::BlockInfo& block, std:
   print.between_passes = std::max(print.between_passes, less(between_beats, messages));
   print.disk_of_steps = 2 * step;
   const std::uint64_t of_headers = disk_beside_arrays(problem, block, outputs);
-  print.disk_of_step =
-      of_headers + step + samples + (problem.beats.size() > 1 ? longest * wanted : 0);
+  // The result has pieces of its own for the finished beats' maps, so they are on the disks twice.
+  const std::uint64_t finished = problem.beats.size() > 1 ? wanted + readouts - 1 : 0;
+  print.disk_of_step = of_headers + step + samples + longest * finished;
   if (job.kind == JobKind::verify) {
     print.fixed += kernel.tangent + longest * (2 * wanted + 2);
     save = std::max(save, 2 * (state + samples));

@@ -75,7 +75,7 @@ struct Footprint : MemoryNeeds {
   std::uint64_t disk_of_steps = 0;  ///< The part that shrinks with the tiles that are awake.
   /// What else it has written by the end of a forward pass, but for the checkpoints.
   std::uint64_t disk_of_rest = 0;
-  /// The most that a saved step has beside its checkpoints, its chain and the result's own pieces.
+  /// The most that a saved step has beside its checkpoints, its chain and its frames.
   std::uint64_t disk_of_step = 0;
   /// The part for two saved steps and the finished beats' outputs. It includes `disk_of_steps`.
   std::uint64_t disk_of_saves = 0;

@@ -83,8 +83,17 @@ struct Capacity {
   /// What removing all its pieces would add to `room`. Other files keep the rest of `disk`.
   std::optional<std::uint64_t> removable;
   std::map<JobId, std::uint64_t> checkpoints;  ///< What each job's have taken from `free_disk`.
+  std::uint64_t yieldable_to_saves = 0;  ///< What third copies would add to `free_disk`.
   ADHEX_FIELDS(threads, memory, free_disk, speed, disk, room, yieldable, volume, removable,
-               checkpoints)
+               checkpoints, yieldable_to_saves)
+
+  std::uint64_t room_for_saves() const { return free_disk + yieldable_to_saves; }
+  /// The same if no job had any.
+  std::uint64_t all_room_for_saves() const {
+    std::uint64_t bytes = room_for_saves();
+    for (const auto& [id, taken] : checkpoints) bytes += taken;
+    return bytes;
+  }
 };
 
 struct NodeStatus {

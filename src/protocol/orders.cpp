@@ -43,6 +43,7 @@ void Report::merge(const Report& other) {
   save_seconds = std::max(save_seconds, other.save_seconds);
   writing = writing || other.writing;
   lacks_room = lacks_room || other.lacks_room;
+  crowded_out = std::max(crowded_out, other.crowded_out);
   effort.add(other.effort);
   paces.insert(paces.end(), other.paces.begin(), other.paces.end());
   silences.insert(silences.end(), other.silences.begin(), other.silences.end());

@@ -51,6 +51,13 @@ std::uint64_t result_and_steps(const LiveJob& live) {
   return live.demand.lasting.outputs + (has_steps ? bytes_of_steps(live) : 0);
 }
 
+/// A job that has started keeps its room while it waits for its turn, or for others' machines.
+bool keeps_claim(const LiveJob& live) {
+  if (holds_nodes(live)) return true;
+  if (live.run.epoch == 0 || live.run.active || live.standing.lack == Lack::stranded) return false;
+  return !live.archiving.holds_job && live.waiting.want != placement::Waiting::Want::nodes;
+}
+
 /// The largest result of those before `id` that `counts`. They can end one by one.
 template <class Counts>
 std::uint64_t largest_before(const JobTable& job_table, const JobTable::Queue& queue, JobId id,
@@ -72,7 +79,7 @@ std::uint64_t largest_with_room(const JobTable& job_table, const JobTable::Queue
   for (const JobId id : queue.live) {
     count_work(200ns);
     const LiveJob& other = job_table.live().at(id);
-    if (holds_nodes(other)) continue;
+    if (keeps_claim(other)) continue;
     if (other.demand.lasting.outputs > at_most(room)) break;
     largest = std::max(largest, other.demand.lasting.outputs);
   }
@@ -112,14 +119,14 @@ bool locks_out(const JobTable& job_table, const JobTable::Queue& queue, const Jo
 
 std::uint64_t results_of_running(JobTable& job_table) {
   return claims_of_started(job_table, [](const LiveJob& other) {
-    return holds_nodes(other) * other.demand.lasting.outputs;
+    return keeps_claim(other) * other.demand.lasting.outputs;
   });
 }
 
 /// What a job that takes `own` bytes leaves to the running ones.
 std::uint64_t left_to_others(JobTable& job_table, const LiveJob& live, std::uint64_t own) {
   return claims_of_started(job_table, [&](const LiveJob& other) {
-    const bool counts = other.id != live.id && holds_nodes(other);
+    const bool counts = other.id != live.id && keeps_claim(other);
     return counts * std::min(result_and_steps(other), most_left_to_others * own);
   });
 }
@@ -173,7 +180,7 @@ std::uint64_t still_to_write(const LiveJob& live) {
 /// leaves room for the small inputs of other queues.
 bool crowds_running_jobs(JobTable& job_table, std::uint64_t inputs, std::uint64_t room) {
   const std::uint64_t running = claims_of_started(job_table, [](const LiveJob& other) {
-    return holds_nodes(other) ? still_to_write(other) : 0;
+    return keeps_claim(other) ? still_to_write(other) : 0;
   });
   return running > 0 &&
          inputs + job_table.fresh_bytes().sum() + running > std::midpoint(at_least(room), room);
@@ -183,9 +190,7 @@ bool crowds_running_jobs(JobTable& job_table, std::uint64_t inputs, std::uint64_
 /// this very upload.
 bool goes_on_saving(const LiveJob& live) {
   if (live.paused() || live.outcome() || live.demand.disk_of_saves == 0) return false;
-  if (holds_nodes(live)) return live.standing.lack == Lack::none;
-  return !live.archiving.holds_job &&
-         (!live.waiting.reason || live.waiting.want == placement::Waiting::Want::machines);
+  return keeps_claim(live) && live.standing.lack == Lack::none;
 }
 
 /// It has planned no more checkpoints than its memory holds, and two copies of them fit in its
@@ -207,8 +212,8 @@ std::uint64_t bytes_of_saves(const LiveJob& live) {
   return rest + std::min({teams * all, memory, std::max(disk - std::min(disk, rest), fewest)});
 }
 
-/// Saves displace no third copy, so inputs and results count with theirs. Inputs that are all
-/// together far smaller than the doubt about the room take nothing that a save could count on.
+/// Inputs that are all together far smaller than the doubt about the room take nothing that a save
+/// could count on.
 bool crowds_saves(JobTable& job_table, std::uint64_t inputs, std::uint64_t room,
                   const placement::Occupancy& occupancy) {
   std::uint64_t lasting = inputs + job_table.fresh_bytes().sum();
@@ -223,7 +228,7 @@ bool crowds_saves(JobTable& job_table, std::uint64_t inputs, std::uint64_t room,
     lasting += still_to_write(other);
   }
   return !jobs.empty() &&
-         saves + lasting / 2 * 3 >
+         saves + lasting >
              room_on_disks(occupancy, When::now_for_saves, jobs).value_or(UINT64_MAX);
 }
 
@@ -236,7 +241,7 @@ bool crowds_its_queue(JobTable& job_table, const std::string& name, const Job& j
   const JobTable::Queue& queue = found->second;
   const std::uint64_t sure = at_least(room);
   const std::uint64_t next = largest_before(job_table, queue, job_table.last_id() + 1,
-                                            std::not_fn(placement::holds_nodes));
+                                            std::not_fn(keeps_claim));
   const std::uint64_t running = results_of_running(job_table);
   const std::uint64_t coming = inputs + job_table.fresh_bytes().sum();
   const std::uint64_t claimed = running + largest_with_room(job_table, queue, room);

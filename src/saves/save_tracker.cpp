@@ -295,7 +295,8 @@ SaveTracker::Items SaveTracker::items_at(int tick) {
     if (round != tick && planted("save-drops-checkpoints")) continue;
     const std::string name = sweep::state_item(round);
     items[name] = first_tick ? item(beat_->first_save + *first_tick, name) : inherited_.at(name);
-    if (beat_->dropped.contains(items[name])) items.erase(name);
+    const bool is_skipped = beat_->is_sparse && round != tick && !is_recorded(items[name]);
+    if (is_skipped || beat_->dropped.contains(items[name])) items.erase(name);
   }
   return items;
 }
@@ -358,7 +359,7 @@ void SaveTracker::recorded(const Progress& progress) {
 Fingerprint SaveTracker::seal() const {
   Fingerprinter all;
   for (const CheckpointPlan::Rest& rest : plan_.rests()) all.add(rest.beats);
-  if (beat_) all.add(fingerprint(beat_->point, beat_->end, beat_->first_save, beat_->dropped));
+  if (beat_) all.add(fingerprint(beat_->point, beat_->end, beat_->first_save, beat_->dropped, beat_->is_sparse));
   all.add(fingerprint(rounds_, unbegun_, last_, complete_, sums_, next_, kept_, shown_, commit_,
                       carried_, frames_, all_samples_, inherited_));
   if (!frames_.empty()) plant_flip_at("flip-in-the-list-of-frames", &frames_.begin()->second.job);
@@ -400,22 +401,49 @@ bool SaveTracker::frees_any(const Progress& next) const {
   return next.save > last_number() || (last_ && needs_of(next).size() < needs_of(*last_).size());
 }
 
-/// An open beat's later saves may use what its unrecorded ones have written, so that stays. So do
-/// its inherited checkpoints, which no block has in memory. Earlier beats' failed saves go.
-std::optional<Progress> SaveTracker::drop_checkpoints(bool for_frames) {
-  const std::optional<std::uint32_t> waiting = first_waiting(for_frames);
-  if (!waiting) return std::nullopt;
+/// An open beat's later saves may use what its unrecorded ones have written, so that stays. Earlier
+/// beats' failed saves go.
+std::uint32_t SaveTracker::first_needed_by_beat() const {
+  const std::uint32_t first = beat_.value().first_save;
+  return std::min(first, first_waiting(false).value_or(first));
+}
+
+/// The record without the checkpoints that are not `spared`, if that frees anything.
+std::optional<Progress> SaveTracker::freeing(const Items& spared, std::uint32_t first_to_stay) {
   const Progress last = last_.value_or(Progress());
-  const std::uint32_t first_to_stay =
-      beat_ ? std::min(beat_->first_save, first_waiting(false).value_or(beat_->first_save))
-            : *waiting;
   Progress next =
-      renumbered(without_checkpoints(last, inherited_), std::max(last_number(), first_to_stay - 1));
+      renumbered(without_checkpoints(last, spared), std::max(last_number(), first_to_stay - 1));
   if (!frees_any(next)) return std::nullopt;
   for (const ItemId& id : last.manifest.items) {
     if (beat_ && next.manifest.find(id.name) == nullptr) beat_->dropped.insert(id);
   }
   return next;
+}
+
+/// Inherited checkpoints stay, since no block has them in memory.
+std::optional<Progress> SaveTracker::drop_checkpoints(bool for_frames) {
+  const std::optional<std::uint32_t> waiting = first_waiting(for_frames);
+  if (!waiting) return std::nullopt;
+  return freeing(inherited_, beat_ ? first_needed_by_beat() : *waiting);
+}
+
+std::optional<Progress> SaveTracker::thin_out() {
+  beat_.value().is_sparse = true;
+  if (!last_ || commit_) return std::nullopt;
+  std::map<int, ItemId> checkpoints;
+  for (const ItemId& id : last_->manifest.items) {
+    const Item item = Item::named(id.name);
+    if (item.kind == Item::Kind::state) checkpoints[item.number] = id;
+  }
+  Items spared = inherited_;
+  for (std::size_t place = 0; const auto& [round, id] : checkpoints) {
+    if (++place % 2 == 0 || checkpoints.size() <= fewest_checkpoints) spared.try_emplace(id.name, id);
+  }
+  return freeing(spared, first_needed_by_beat());
+}
+
+std::uint32_t SaveTracker::sparse_until() const {
+  return beat_ && beat_->is_sparse ? beat_->first_save + 2 * rounds_ + 1 : 0;
 }
 
 /// A forward step's own state stays.

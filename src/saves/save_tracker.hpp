@@ -97,6 +97,12 @@ class SaveTracker {
   /// frees something, if there is one, which may have the number of the last. The saved step stays,
   /// but a recovery would have to compute its checkpoints again.
   std::optional<Progress> drop_checkpoints(bool for_frames);
+  /// For a save of the open beat that has found no room. Its later saves then do without all
+  /// checkpoints that no record has. This gives a record that frees about half of the others, if
+  /// there are many.
+  std::optional<Progress> thin_out();
+  /// Gives SavePlan::sparse_until.
+  std::uint32_t sparse_until() const;
   /// If so, none of the open beat's saves can be recorded.
   bool has_skipped_keep() const { return beat_ && has_skipped_keep_; }
 
@@ -123,6 +129,7 @@ class SaveTracker {
     std::optional<schedule::Cursor> cursor;
     schedule::Action action{schedule::Action::Kind::load, 0};  ///< The cursor's last.
     std::set<ItemId> dropped;  ///< Checkpoints that were freed to make room.
+    bool is_sparse = false;
   };
 
   ItemId item(std::uint32_t save, const std::string& name) const;
@@ -140,6 +147,8 @@ class SaveTracker {
   Items with_frames(Items items, std::uint32_t save) const;
   std::optional<std::uint32_t> first_waiting(bool of_frames) const;
   Progress renumbered(Progress progress, std::uint32_t save) const;
+  std::optional<Progress> freeing(const Items& spared, std::uint32_t first_to_stay);
+  std::uint32_t first_needed_by_beat() const;
   bool frees_any(const Progress& next) const;
   Progress without_checkpoints(Progress progress, const Items& spared = {}) const;
   Items items_at_start() const;

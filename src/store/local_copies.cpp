@@ -194,6 +194,17 @@ std::uint64_t LocalCopies::room(Worth worth) const {
   return free - std::min(free, bytes_writing_ + reserve(worth, free + bytes_));
 }
 
+std::uint64_t LocalCopies::kept_from_saves() const {
+  const std::uint64_t usable = free_bytes() + bytes_;
+  return reserve(Worth::recomputable, usable) - reserve(Worth::precious, usable);
+}
+
+std::uint64_t LocalCopies::room_for_saves_after(std::uint64_t freed) const {
+  const std::uint64_t free = free_bytes();
+  const std::uint64_t taken = bytes_writing_ + reserve(Worth::recomputable, free + bytes_);
+  return free + freed - std::min(free + freed, taken);
+}
+
 std::uint64_t LocalCopies::most_room() const {
   const std::uint64_t size = std::min(host_.disk().size(), most_bytes_);
   return size - reserve(Worth::precious, size);

@@ -79,6 +79,10 @@ class LocalCopies {
   void note_third(const PieceId& id, bool has_third);
   /// Its share of the room that third copies take: any one of the three may go.
   std::uint64_t yieldable() const { return bytes_with_third_ / 3; }
+  /// The room for precious pieces that checkpoints must leave.
+  std::uint64_t kept_from_saves() const;
+  /// The room for checkpoints if so many bytes were `freed`.
+  std::uint64_t room_for_saves_after(std::uint64_t freed) const;
   std::optional<std::string> refusal(std::uint64_t size, Worth worth) const;
 
   /// Replaces any copy that is listed. The piece must not be being written. A copy that was in

@@ -133,6 +133,10 @@ void NodeStore::Parts::serve(const NodeName& from, const Offer& offer,
       return respond(Offer::Reply{error, had, true, true});
     // A disk that has bytes left may be out of inodes, or over a quota.
     const bool full = error && (error->ends_with(Disk::is_full) || local.refusal(size, worth));
+    if (full && worth == Worth::recomputable && repair.makes_room_for_save(size)) {
+      return host.after(std::chrono::milliseconds(50),
+                        lifetime.bind([=, this] { serve(from, offer, respond); }));
+    }
     respond(Offer::Reply{error, had, full, full && size >= local.room_without_pieces(worth),
                          repair.lapses()});
   });
@@ -294,6 +298,11 @@ std::map<JobId, std::uint64_t> NodeStore::checkpoints() const {
 }
 
 std::uint64_t NodeStore::yieldable() const { return parts_->local.yieldable(); }
+
+std::uint64_t NodeStore::yieldable_to_saves() const {
+  const std::uint64_t then = parts_->local.room_for_saves_after(yieldable());
+  return then - std::min(then, room());
+}
 
 std::uint64_t NodeStore::removable() const {
   const std::uint64_t without = parts_->local.room_without_pieces(Worth::precious);

@@ -100,6 +100,7 @@ class NodeStore final : public Pieces {
   std::uint64_t most_room() const;
   /// What third copies would add to the room for those.
   std::uint64_t yieldable() const;
+  std::uint64_t yieldable_to_saves() const;
   /// What removing all pieces would add to it.
   std::uint64_t removable() const;
   /// How many copies have been found damaged, unreadable or missing since the node started.

@@ -30,6 +30,8 @@ class Repair {
   void hurry(const PieceId& id);
   /// Gives up copies that two other machines confirm, until a precious piece of this size fits.
   void make_room(std::uint64_t bytes);
+  /// The same for a checkpoint, which is offered only once. Returns whether to wait for that room.
+  bool makes_room_for_save(std::uint64_t bytes);
   /// Whether a third copy of this size would take room that was lately asked for.
   bool keeps_room_from(std::uint64_t bytes) const;
   /// Another node has made the piece's third copy, or given it up.
@@ -119,6 +121,7 @@ class Repair {
   std::size_t giving_up_ = 0;
   std::uint64_t room_kept_ = 0;
   Duration room_kept_until_{};
+  std::optional<Duration> saves_wait_since_;  ///< With no copy given up.
   Queue without_room_;  ///< For their third copies.
   bool probing_ = false;
   bool made_with_one_machine_ = false;

@@ -1,4 +1,4 @@
-// Third copies make way for other pieces' first two. They are made again once there is room.
+// Third copies make way for other pieces' first two, a save's too. They are made again once there is room.
 #include <algorithm>
 
 #include "store/repair.hpp"
@@ -31,6 +31,17 @@ void Repair::make_room(std::uint64_t bytes) {
     return room <= wanted && chosen.size() < most_at_once;
   });
   start_tasks();
+}
+
+/// Any of its copies that have a third may go, which is three times its share. But the other holders
+/// may not confirm them, and then saves must not crawl.
+bool Repair::makes_room_for_save(std::uint64_t bytes) {
+  constexpr Duration longest_wait = std::chrono::seconds(5);
+  if (local_.room(Worth::recomputable) > bytes) return false;  // The disk itself has refused it.
+  if (local_.room_for_saves_after(3 * local_.yieldable()) <= bytes) return false;
+  if (host_.now() >= room_kept_until_ || !saves_wait_since_) saves_wait_since_ = host_.now();
+  make_room(bytes + local_.kept_from_saves());
+  return host_.now() - *saves_wait_since_ < longest_wait;
 }
 
 bool Repair::keeps_room_from(std::uint64_t bytes) const {
@@ -94,6 +105,7 @@ void Repair::give_up(const PieceId& id, const Done& done) {
     LocalCopies::Entry* now = local_.find(id);
     if (now != nullptr && std::exchange(now->leaving, false) && !result.error) {
       drop(id);
+      saves_wait_since_.reset();
       tell_of_third(id, result.holders, false);
     }
     done(!result.error);

@@ -135,7 +135,8 @@ Save Saver::start_save(const Checkpoints& checkpoints) {
     if (end > op_.from.tick) add(save, end, chunk_item(end), [&] { return chunk(end); });
   }
   for (const schedule::Checkpoint& checkpoint : checkpoints) {
-    if (!checkpoint.tick) continue;
+    const bool is_sparse = save.number < context_.save_plan.sparse_until;
+    if (!checkpoint.tick || (is_sparse && checkpoint.round != context_.tick)) continue;
     if (checkpoint.round != context_.tick && planted("save-forgets-checkpoint")) continue;
     add(save, *checkpoint.tick, state_item(checkpoint.round), [&] {
       return checkpoint.slot ? beat_.checkpoints.at(*checkpoint.slot).checked()

@@ -59,7 +59,9 @@ struct SavePlan {
   /// Earlier values of `next`, and saves that were fixed with the beat, that some block has yet to
   /// reach.
   std::vector<std::uint32_t> owed;
-  ADHEX_FIELDS(every, next, owed)
+  /// The disks are short, so saves before this one write no checkpoint but their own state.
+  std::uint32_t sparse_until = 0;
+  ADHEX_FIELDS(every, next, owed, sparse_until)
 
   bool wants(int round, std::uint32_t save) const {
     const bool ordered = save == next || std::ranges::count(owed, save) > 0;

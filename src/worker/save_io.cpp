@@ -191,6 +191,7 @@ void SaveIo::write_next(std::size_t block) {
         const bool written = !error;
         if (error) note_failed_step(*error);
         Writer& writer = writers_.at(block);
+        if (error && is_for_room(*error)) crowded_out_ = std::max(crowded_out_, writer.save);
         writer.written += written ? 1 : 0;
         written ? writer.left.pop_front() : writer.left.clear();
         room_.hold(block, writer.left);
@@ -260,6 +261,7 @@ void SaveIo::add_to(Report& report) const {
   report.save_seconds = save_seconds_;
   report.effort.saved_bytes += saved_bytes_;
   report.note = note_;
+  report.crowded_out = crowded_out_;
   report.lacks_room =
       std::ranges::any_of(without_room_, [](const auto& write) { return write.second; });
   if (is_stuck()) report.stuck = host_.name();

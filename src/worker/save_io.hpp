@@ -94,6 +94,7 @@ class SaveIo {
   std::optional<std::pair<Duration, Duration>> failed_steps_;
   /// Precious writes that found no room, and whether the job might make some.
   std::map<std::tuple<std::size_t, std::uint32_t, std::string>, bool> without_room_;
+  std::uint32_t crowded_out_ = 0;
   std::string note_;
   double save_seconds_ = 0;
   std::uint64_t saved_bytes_ = 0;

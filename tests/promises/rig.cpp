@@ -129,7 +129,7 @@ std::uint64_t Rig::bytes_of_step() const {
   for (const auto& [id, bytes] : pieces_) {
     const auto item = sweep::Item::named(id.item.name);
     if (progress && std::ranges::count(progress->manifest.items, id.item) > 0 &&
-        item.is_of_sweep() && item.kind != sweep::Item::Kind::state)
+        item.kind != sweep::Item::Kind::state)
       sum += bytes.size();
   }
   return sum;

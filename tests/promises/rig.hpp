@@ -43,7 +43,7 @@ class Rig : driver::Leadership, store::Pieces {
   /// One block's part of it, or the whole of a table that the block holds.
   Values output_of_block(const std::string& name, std::uint32_t block) const;
   std::uint64_t stored_bytes() const;
-  /// Of the recorded items of a beat's passes, but for the states.
+  /// Of the recorded items, but for the states.
   std::uint64_t bytes_of_step() const;
   /// Loses every copy of the recorded item of this name, for one of the team's blocks.
   void lose(const std::string& item, int team = 0);

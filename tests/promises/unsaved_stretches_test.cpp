@@ -310,7 +310,7 @@ TEST(UnsavedStretches, ADenseRerunCountsOnceThoughItsBeatIsLost) {
 /// Without room for a step too, the leader has it save none.
 TEST(UnsavedStretches, AJobsOwnSavesLeaveRoomForItsResult) {
   for (const JobKind kind : {JobKind::forward, JobKind::gradient, JobKind::fit}) {
-    for (const int beats : {1, 3}) {
+    for (const int beats : {1, 3, kind == JobKind::fit ? 6 : 24}) {
       SCOPED_TRACE(fmt::format("kind {}, {} beats", int(kind), beats));
       Scene scene = small(kind, beats, 120);
       scene.resources.save_every = 0;
@@ -467,6 +467,26 @@ TEST_F(FullDisks, AResultTakesTheRoomOfCheckpointsButNeverOfTheSavedStep) {
   EXPECT_EQ(rig->progress->manifest.find("state.5"), nullptr);
   rig->turns_away = [](const PieceId&) { return false; };
   rig->assign();
+}
+
+/// The plan counts on far more room than there is.
+TEST(UnsavedStretches, StepsAreSavedWithFewerCheckpointsOnceTheDisksAreFull) {
+  Scene scene = small(JobKind::gradient, 1, 1200);
+  scene.resources.save_every = 20;
+  const Outcome calm = outcome_of(scene);
+  Rig rig(cut(scene), 3);
+  slow_down(rig, 3, 600 / calm.seconds);
+  rig.run([&] { return rig.progress && rig.progress->position.step >= 600; });
+  rig.room = rig.stored_bytes();
+  rig.run([&] {
+    const Position at = rig.standing().position;
+    return at.phase == Phase::reverse && at.step < 700;
+  });
+  EXPECT_EQ(rig.progress.value().position.phase, Phase::reverse);
+  EXPECT_LT(rig.progress->position.step, 800);
+  rig.assign();
+  rig.run();
+  expect_same(rig, calm);
 }
 
 TEST(UnsavedStretches, AJobOnOneMachineSavesBeforeItGivesWay) {

@@ -298,6 +298,17 @@ TEST(Disks, OfNodesThatAreDownOrDrainingOfferNoRoom) {
   EXPECT_THAT(cluster.wait(id, 20s).waits_for, HasSubstr("room on the disks"));
 }
 
+TEST(Disks, OfALargeMachineArePlannedWithOnlyAsFarAsOthersHoldTheSecondCopies) {
+  FakeCluster cluster({.nodes = 3});
+  for (const char* node : {"n0", "n1"}) cluster.services(node).free_disk = 40 * mebibyte;
+  cluster.world.run_for(12s);
+  const JobId id = cluster.submit(alice, job_taking(1000, {3, 1, 1}));
+  const std::vector<Share> shares = cluster.start_of(id).assignment.shares;
+  ASSERT_EQ(shares.size(), 3U);
+  EXPECT_NEAR(std::ranges::max(shares, {}, &Share::disk).disk, 80 * mebibyte, mebibyte);
+  EXPECT_EQ(std::ranges::min(shares, {}, &Share::disk).disk, 40 * mebibyte);
+}
+
 TEST(Disks, ThatNodesShareCountOnce) {
   FakeCluster cluster({.nodes = 4});
   cluster.volumes = {{"n0", 7}, {"n1", 7}, {"n2", 7}};

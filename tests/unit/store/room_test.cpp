@@ -63,6 +63,22 @@ TEST(ThirdCopies, MakeWayForFirstAndSecondOnesAndComeBack) {
   for (const PieceId& id : cluster.stored) EXPECT_EQ(cluster.holders(id).size(), 3U);
 }
 
+TEST(ThirdCopies, MakeWayForASaveThatIsOfferedOnce) {
+  SmallDisks cluster("abc", 1);
+  cluster.write(28, "n0");
+  cluster.run_with_two_copies(10s);
+  NodeStore& store = *cluster.stores.at("n0");
+  ASSERT_EQ(store.room(), 0U);
+  EXPECT_GT(store.yieldable_to_saves(), 7 * piece_size);
+  int saved = 0;
+  for (std::uint32_t block = 100; block < 110; ++block) {
+    store.put(item_piece("n0", 1, block), some_bytes(piece_size, block), Worth::recomputable,
+              [&](const auto& error) { saved += error ? 0 : 1; });
+    cluster.run_with_two_copies(2s);
+  }
+  EXPECT_EQ(saved, 10);
+}
+
 TEST(ThirdCopies, AreInTheShortfallAsSoonAsThereIsRoomAgain) {
   for (const Duration full_for : {15s, 35s, 75s}) {
     SmallDisks cluster("abc", 1);
