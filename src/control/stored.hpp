@@ -117,6 +117,17 @@ struct FailedChecks {
   ADHEX_FIELDS(last_beat, causes, suspects)
 };
 
+/// See placement::Turn.
+struct TurnRecord {
+  Duration lasted{};
+  Duration waited{};
+  std::array<JobId, 2> passed{};
+  bool is_later = false;
+  bool was_given = false;
+  std::optional<JobId> given_to;
+  ADHEX_FIELDS(lasted, waited, passed, is_later, was_given, given_to)
+};
+
 struct RunRecord {
   Epoch epoch = 0;
   bool active = false;  ///< Whether `epoch` may still record.
@@ -139,9 +150,10 @@ struct RunRecord {
   /// The evaluations in which a check has failed, until the job's own archive has a mark that says
   /// so. Each is given as the first two numbers of an archive::Rank.
   std::set<std::pair<std::uint32_t, std::uint32_t>> unmarked;
+  TurnRecord turn;
   ADHEX_FIELDS(epoch, active, placement, shares, interruptions, seconds, unsound_in_a_row, unsound,
                skipped, avoided, waited_for_holders, shown, upgraded_after, crashed_on,
-               failed_checks, restored, unmarked)
+               failed_checks, restored, unmarked, turn)
 
   Epoch last_used() const { return std::max({epoch, skipped, restored}); }
   /// Whether it has not run since the records were set back.

@@ -21,6 +21,7 @@ using placement::Plan;
 namespace {
 
 using Scope = Occupancy::Scope;
+using Idled = placement::Turn::Idled;
 using Want = placement::Waiting::Want;
 
 /// Small jobs that a user may run whatever else they hold: so many, of so much work in all.
@@ -103,7 +104,9 @@ void Scheduler::go_on() {
     wanted_again_ = false;
   }
   const auto waits = [](const auto& live) { return !live.second.run.active; };
+  const std::size_t nodes_up = members_.count(Member::State::up);
   for (LiveJob& live : job_table_.started()) {
+    follow_idling(live, nodes_up);
     if (!live.run.active) continue;
     follow_turn(live, host_.now());
     if (live.move.is_ordered()) {
@@ -140,6 +143,16 @@ void Scheduler::go_on() {
   for (const auto& [id, reason] : std::exchange(refusals_, {})) {
     job_table_.drop(id, JobState::refused, reason);
   }
+}
+
+/// A job that gave up its turn while it could not compute asks for another once it may be able to.
+void Scheduler::follow_idling(LiveJob& live, std::size_t nodes_up) const {
+  placement::Turn& turn = live.turn;
+  turn.fewest_nodes = turn.idle_since ? std::min(turn.fewest_nodes, nodes_up) : SIZE_MAX;
+  const bool may_compute = turn.idled == Idled::for_caller
+                               ? job_table_.kept().at(live.id).pause == Pause::over
+                               : nodes_up > turn.fewest_nodes;
+  if (may_compute) turn.idled = Idled::no;
 }
 
 /// Every slice begins with these, so that no recovery waits for a long line of new jobs. Like
@@ -428,9 +441,9 @@ bool Scheduler::awaits_disks(LiveJob& live, Pass& pass) {
   return true;
 }
 
-/// For the first large job that waits for others' machines, and for the first small one. Returns
-/// whether it will get them: from small jobs, from those that have more than their due, or from
-/// those whose turns end. Until then no later job takes that memory.
+/// For a job that waits for others' machines. Returns whether it will get them: from small jobs,
+/// from those that have more than their due, or from those whose turns end. Until then no later job
+/// takes that memory. Behind the first large or small job, which got none, only turns can help.
 bool Scheduler::make_room(LiveJob& live, bool can_share, Pass& pass) {
   const Occupancy& occupancy = pass.occupancy;
   const bool small = is_small(live);
@@ -440,7 +453,8 @@ bool Scheduler::make_room(LiveJob& live, bool can_share, Pass& pass) {
   const double least = std::min(unit_of(live, occupancy).least, occupancy.threads());
   const bool has_due = pass.allotment.due(live) > 0;
   const bool others_are_due = !small && !has_due && pass.allotment.beyond_units() >= least;
-  if (first != 0 || !pass.promised.empty() || others_are_due) return false;
+  if (!pass.promised.empty() || others_are_due) return false;
+  const bool is_first = first == 0;
 
   std::vector<const LiveJob*> leaving;
   for (const auto& [id, job] : occupancy.jobs()) {
@@ -466,29 +480,32 @@ bool Scheduler::make_room(LiveJob& live, bool can_share, Pass& pass) {
     }
     return true;
   };
-  bool gets_room = is_enough({});
+  bool gets_room = is_first && is_enough({});
   if (!gets_room) {
     for (const LiveJob* job : turns_to_end(live, occupancy, host_.now(), can_share, is_enough)) {
       end_turn(job_table_.live().at(job->id), live);
-      gets_room = wanted_again_ = true;
+      gets_room = wanted_again_ = live.waiting.is_heir = true;
     }
   }
   if (!gets_room) {
+    live.waiting.is_heir = false;
     pass.promised.clear();
+    if (!is_first) return false;
     pass.withdrawn.insert(live.id);
     pass.allotment.withdraw(live.id);
   }
-  if (gets_room || !can_share) first = live.id;
+  if (is_first && (gets_room || !can_share)) first = live.id;
   pass.occupancy.promise(pass.promised);
   return gets_room;
 }
 
 void Scheduler::end_turn(LiveJob& live, const LiveJob& heir) {
   live.turn.given_to = heir.id;
-  live.turn.was_idle = stands_idle(live, host_.now());
+  const bool is_idle = stands_idle(live, host_.now());
+  live.turn.idled = !is_idle ? Idled::no : live.paused() ? Idled::for_caller : Idled::for_disks;
   if (!live.run.active || is_about_to_end(live, host_.now())) return;
   const std::string cause = fmt::format("it gave its turn to job {}", heir.id);
-  if (live.turn.was_idle) {
+  if (is_idle) {
     epochs_.interrupt(live, cause, {});
   } else if (live.can_yield()) {
     epochs_.yield(live, cause);
@@ -545,7 +562,8 @@ void Scheduler::begin(LiveJob& live, Plan plan, Pass& pass) {
     const Duration waited = host_.now() - std::min(live.waiting.first_since, host_.now());
     live.turn = {.passed = {pass.first_large, pass.first_small},
                  .waited = waited,
-                 .is_later = live.run.epoch > 0};
+                 .is_later = live.run.epoch > 0,
+                 .was_given = live.waiting.is_heir};
   }
   live.turn.idle_since.reset();
   plan = refined(live.demand, std::move(plan), live.run.placement);

@@ -52,6 +52,7 @@ class Scheduler {
   };
   void run();
   void go_on();
+  void follow_idling(placement::LiveJob& live, std::size_t nodes_up) const;
   bool resume_all(Pass& pass, const Slice& slice);
   bool admit_all(Pass& pass, const Slice& slice);
   bool uses_turn(const std::string& user, JobId placeholder, Pass& pass);

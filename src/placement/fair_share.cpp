@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <queue>
-#include <set>
 #include <tuple>
 
 namespace adhex::placement {
@@ -18,23 +17,20 @@ double threads_it_can_use(const control::Demand& demand, double threads) {
 std::vector<JobId> waiting_line(const LiveJobs& live_jobs, const Occupancy& occupancy) {
   std::map<std::string, double> holdings = occupancy.holdings();
   const double threads = occupancy.threads();
-  std::vector<std::tuple<double, Duration, JobId>> turns;
-  std::set<JobId> heirs;
+  std::vector<std::tuple<double, Duration, bool, JobId>> turns;
   for (const auto& [id, live] : live_jobs) {
-    if (live.turn.given_to) heirs.insert(*live.turn.given_to);
     if (live.run.epoch > 0 && (live.run.active || !live.turn.given_to)) continue;
     double& holding = holdings[live.user];
-    turns.emplace_back(holding, live.waiting.first_since, id);
+    turns.emplace_back(holding, live.waiting.first_since, live.run.epoch > 0, id);
     holding += threads_it_can_use(live.demand, threads);
   }
   count_walk(live_jobs, 3);
   std::ranges::sort(turns);
   std::vector<JobId> line;
   line.reserve(turns.size());
-  for (const auto& [holding, since, id] : turns) line.push_back(id);
-  // Or large jobs would take the memory that was freed for it, and each be stopped in its turn.
-  std::ranges::stable_partition(
-      line, [&](JobId id) { return heirs.contains(id) && is_small(live_jobs.at(id)); });
+  for (const auto& [holding, since, has_run, id] : turns) line.push_back(id);
+  // Or others would take the memory that was freed for it, and each be stopped in its turn.
+  std::ranges::stable_partition(line, [&](JobId id) { return live_jobs.at(id).waiting.is_heir; });
   return line;
 }
 

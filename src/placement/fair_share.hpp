@@ -1,6 +1,6 @@
 // The order in which waiting jobs get nodes: users take turns, the one who holds least first, or
 // else the one who has waited longest. Each user's jobs go in the order of submission. But a
-// small job for which another has given up its turn goes first.
+// job for which another has given up its turn goes first.
 #pragma once
 
 #include <map>

@@ -12,6 +12,19 @@
 
 namespace adhex::placement {
 
+control::TurnRecord Turn::to_record(Duration now) const {
+  return {now - began.value_or(now), waited, passed, is_later, was_given, given_to};
+}
+
+Turn Turn::from_record(const control::TurnRecord& record, Duration now) {
+  return {.began = now - record.lasted,
+          .passed = record.passed,
+          .waited = record.waited,
+          .is_later = record.is_later,
+          .was_given = record.was_given,
+          .given_to = record.given_to};
+}
+
 LiveJob::State LiveJob::state() const {
   if (!run.active) return run.epoch == 0 ? State::queued : State::between_epochs;
   if (outcome_) return State::finishing;

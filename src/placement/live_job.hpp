@@ -10,8 +10,8 @@
 //   running, paused, finishing    between_epochs   the epoch ends
 //
 // A job may end in any state, which destroys its LiveJob. Other parts of the leader keep notes on
-// the job, each in a struct below that names its writer. No note is recorded, so a new leader
-// begins without them, and nothing that must be right may depend on one.
+// the job, each in a struct below that names its writer. Only the turn is recorded, so a new
+// leader begins without the others, and nothing that must be right may depend on one.
 #pragma once
 
 #include <array>
@@ -96,13 +96,17 @@ struct Waiting {
   std::size_t needs_avoided = 0;
   bool needs_doubtful = false;  ///< It does not fit without the nodes that stall or were stuck.
   bool cramped = false;         ///< A fault has left it with far less memory than it had.
+  bool is_heir = false;         ///< Other jobs give up their turns for it, so it goes first.
 };
 
 /// The threads that a large job takes. See units.hpp.
 struct Unit {
   double least = 1;
   double most = 1;  ///< With more it would be no quicker.
-  Share machine;    ///< For which they hold.
+  Share machine;    ///< For which they hold, in a cluster of so many.
+  std::size_t cluster = 0;
+  /// Those whose memory it needs. With few blocks, `least` is less than their threads.
+  std::size_t machines = 1;
 };
 
 /// A job's time on its machines, through faults and moves. The Scheduler writes it. See turns.hpp.
@@ -115,9 +119,16 @@ struct Turn {
   bool is_later = false;                 ///< Than its first.
   bool is_resized = false;               ///< Its epoch is to end, and the next gets its due.
   Duration planned_until{};              ///< Since it found no plan of another size.
-  /// Its turn has ended for that job, behind which it waits. It `was_idle` if it computed nothing.
-  std::optional<JobId> given_to;
-  bool was_idle = false;
+  bool was_given = false;                ///< By a job that stopped for it.
+  std::optional<JobId> given_to;  ///< Its turn has ended for that job, behind which it waits.
+  /// What it was waiting for by then, if it computed nothing, and until that may have come.
+  enum class Idled : std::uint8_t { no, for_caller, for_disks };
+  Idled idled = Idled::no;
+  std::size_t fewest_nodes = SIZE_MAX;  ///< That were up while it idled.
+
+  /// What a new leader needs to judge it alike, and the way back.
+  control::TurnRecord to_record(Duration now) const;
+  static Turn from_record(const control::TurnRecord& record, Duration now);
 };
 
 /// What a job's archive asks of the rest of the leader. Its ArchivedJob writes it.

@@ -241,8 +241,8 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan) cons
     std::uint64_t wanted = weight.ample + room_for_all_checkpoints(live.demand, weight);
     // In a wide job nearly all ghosts come from other nodes, and a kept one is sent only once.
     if (crowd::is_large(plan.weights.size())) wanted += room_for_ghosts(live.demand, weight);
-    shares.push_back(
-        {std::min(wanted, most), disk_for(live, weight, plan.placement.nodes[node]), use.capacity().threads, most});
+    shares.push_back({std::min(wanted, most), disk_for(live, weight, plan.placement.nodes[node]),
+                      use.capacity().threads, most});
   }
   // Room for a lost node's blocks means a shorter tape, and so more checkpoints to save. On a unit
   // that would slow every job, to spare a few jobs some recomputation.
@@ -310,12 +310,14 @@ const Share& Occupancy::typical_machine() const {
       Share{median(&Share::memory), median(&Share::disk), median(&Share::threads)});
 }
 
-std::map<std::string, double> Occupancy::holdings() const {
+std::map<std::string, double> Occupancy::holdings(Sizes sizes) const {
   std::map<std::string, double> holdings;
   for (const auto& [name, use] : uses_) {
     count_work((1 + use.jobs.size()) * 50ns);
-    for (const auto& [id, job_use] : use.jobs)
-      holdings[job_use.live->user] += job_use.busy * use.pace();
+    for (const auto& [id, job_use] : use.jobs) {
+      if (sizes == Sizes::all || !is_small(*job_use.live))
+        holdings[job_use.live->user] += job_use.busy * use.pace();
+    }
   }
   return holdings;
 }

@@ -54,8 +54,9 @@ class Occupancy {
   double held_by(const LiveJob& live) const;
   /// The median memory, disk and threads, of machines with no job.
   const Share& typical_machine() const;
-  /// The threads' worth of time that each user's jobs get.
-  std::map<std::string, double> holdings() const;
+  enum class Sizes : std::uint8_t { all, large };
+  /// The threads' worth of time that each user's jobs of those sizes get.
+  std::map<std::string, double> holdings(Sizes sizes = Sizes::all) const;
 
   struct JobUse {
     const LiveJob* live;
@@ -96,7 +97,8 @@ class Occupancy {
   void level_speeds();
   double slowdown_with(const LiveJob& live, const Placement& placement,
                        const std::vector<Share>& shares) const;
-  std::uint64_t disk_for(const LiveJob& live, const control::Weight& weight, const NodeName& node) const;
+  std::uint64_t disk_for(const LiveJob& live, const control::Weight& weight,
+                         const NodeName& node) const;
 
   NodeName leader_;
   bool single_machine_;

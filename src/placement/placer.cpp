@@ -70,11 +70,15 @@ std::string advice_against_waste(const control::Demand& demand, const Plan& plan
       machines ? fmt::format(", or more machines: on {} it recomputes once", *machines) : "");
 }
 
-/// The first of the candidates: with at most so many `threads`, unless that is under the `least`.
-std::vector<Candidate> first_with(double threads, double least, std::vector<Candidate> nodes) {
+/// The first of the candidates: with at most so many `threads`, unless that is under the `least`,
+/// or leaves fewer than the `fewest` nodes.
+std::vector<Candidate> first_with(double threads, double least, std::size_t fewest,
+                                  std::vector<Candidate> nodes) {
   auto end = nodes.begin();
-  for (double sum = 0; end != nodes.end() && (sum < least || sum + end->threads <= threads); ++end)
-    sum += end->threads;
+  for (double sum = 0; end != nodes.end(); sum += (end++)->threads) {
+    const bool has_enough = sum >= least && std::cmp_greater_equal(end - nodes.begin(), fewest);
+    if (has_enough && sum + end->threads > threads) break;
+  }
   nodes.erase(end, nodes.end());
   return nodes;
 }
@@ -177,11 +181,15 @@ std::optional<Plan> Placer::on_its_own(const LiveJob& live, const Occupancy& oth
   // memory than they will after the search.
   const bool counts_on_band = !live.demand.awake.shares.empty() &&
                               !saves::circumstances_of(live.progress, false).has_outgrown_band;
+  // A job with few blocks needs more machines for their memory than for their threads.
+  const std::size_t fewest =
+      unit.least >= static_cast<double>(live.demand.blocks.size()) ? unit.machines : 1;
   for (double least = std::min(threads, unit.least); !nodes.empty();
        least = std::max({least, threads, 1.0}) * 1.5) {
-    const std::vector<Candidate> some = first_with(threads, std::max(least, 1.0), nodes);
+    const std::vector<Candidate> some = first_with(threads, std::max(least, 1.0), fewest, nodes);
     const bool are_all = some.size() == nodes.size();
-    const bool is_unit = std::ranges::count_if(some, is_whole) * unit.machine.threads >= unit.least;
+    const auto whole = static_cast<std::size_t>(std::ranges::count_if(some, is_whole));
+    const bool is_unit = whole >= fewest && 1.0 * whole * unit.machine.threads >= unit.least;
     std::optional<Plan> plan = plan_on(live, some);
     // It is due no more than its unit, even if it has outgrown that.
     if (plan && is_unit && (counts_on_band || are_all)) return plan;

@@ -1,23 +1,20 @@
 #include "placement/turns.hpp"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "placement/turn_rules.hpp"
 #include "placement/units.hpp"
 
 namespace adhex::placement {
 namespace {
 
-/// A job gives up its turn after so long, if it has as long to go.
-constexpr Duration usual_turn = 5min;
-constexpr Duration longest_turn = 20min;
-/// Amid a stream of short jobs, a long one runs for as long as it has waited. Small ones wait less.
-constexpr Duration shortest_later_turn = 20s;
 constexpr double seconds_worth_a_move = 20;
 /// A job that has seemed to be about to end for so long has a wrong estimate.
 constexpr Duration longest_ending = 60s;
 constexpr Duration longest_idling = 10s;
-/// A job with so many times another's time left lets that go first.
-constexpr double far_longer = 4;
 
 /// By the cost model alone, so that two jobs' figures have the same error.
 double time_on_unit(const LiveJob& live, const Occupancy& occupancy) {
@@ -63,7 +60,7 @@ bool stands_idle(const LiveJob& live, Duration now) {
 
 std::vector<const LiveJob*> turns_to_end(const LiveJob& waiting, const Occupancy& occupancy,
                                          Duration now, bool can_share, const IsEnough& is_enough) {
-  std::map<std::string, double> holdings = occupancy.holdings();
+  std::map<std::string, double> holdings = occupancy.holdings(Occupancy::Sizes::large);
   const double own = holdings[waiting.user];
   const Unit& unit = unit_of(waiting, occupancy);
   const auto has_passed = [&](const LiveJob* job) {
@@ -77,22 +74,27 @@ std::vector<const LiveJob*> turns_to_end(const LiveJob& waiting, const Occupancy
   const auto has_long_to_go = [](const LiveJob& job) {
     return job.seconds_left() > seconds(usual_turn);
   };
-  const auto gives_way = [&](const LiveJob& job) {
-    if (has_passed(&job) && !can_share && job.can_save()) return true;
-    if (stands_idle(job, now)) return !waiting.turn.was_idle && !can_share;
-    if (!job.can_yield() || is_about_to_end(job, now) || waiting.turn.was_idle) return false;
-    const Duration lasted = now - job.turn.began.value_or(now);
-    if (job.turn.is_later && lasted < shortest_later_turn) return false;
-    if (!is_small(waiting) && lasted < std::min(job.turn.waited, usual_turn)) return false;
-    // It has lost its nodes, and only memory keeps it from sharing. The other may then go on beside
-    // it.
-    if (waiting.run.epoch > 0 && !waiting.turn.given_to && may_share(waiting, job, occupancy))
-      return true;
-    if (is_small(waiting) && job.demand.core_seconds > small_core_seconds) return true;
-    if (!keeps_as_much(job) && (own > 0 || can_share)) return false;
-    if (has_long_to_go(job) && (lasted > usual_turn || keeps_as_much(job))) return true;
-    return lasted > longest_turn ||
-           time_on_unit(job, occupancy) > far_longer * time_on_unit(waiting, occupancy);
+  const bool has_lost_nodes = waiting.run.epoch > 0 && !waiting.turn.given_to;
+  const auto facts_of = [&](const LiveJob& job) {
+    return TurnFacts{
+        {.lasted = now - job.turn.began.value_or(now),
+         .waited = job.turn.waited,
+         .is_later_turn = job.turn.is_later,
+         .was_given_turn = job.turn.was_given,
+         .has_passed = has_passed(&job),
+         .can_save = job.can_save(),
+         .is_leaving = !job.can_yield() || is_about_to_end(job, now),
+         .stands_idle = stands_idle(job, now),
+         .has_long_to_go = has_long_to_go(job),
+         .was_taken_as_small = job.demand.core_seconds <= small_core_seconds,
+         .user_holds_more = holdings[job.user] > own && job.user != waiting.user,
+         .user_keeps_as_much = keeps_as_much(job)},
+        {.is_small = is_small(waiting),
+         .can_share = can_share,
+         .lost_nodes = has_lost_nodes && may_share(waiting, job, occupancy),
+         .was_idle = waiting.turn.idled != Turn::Idled::no,
+         .user_runs_large_jobs = own > 0},
+        time_on_unit(job, occupancy) / std::max(time_on_unit(waiting, occupancy), 1e-9)};
   };
 
   std::vector<const LiveJob*> running;
@@ -104,19 +106,24 @@ std::vector<const LiveJob*> turns_to_end(const LiveJob& waiting, const Occupancy
                       job->turn.began);
   });
   std::vector<const LiveJob*> ending;
+  std::vector<std::string> reasons;
   bool has_enough = false;
   for (const LiveJob* job : running) {
     // Beyond its unit, it takes its user's share of what would not come free for long.
     const bool is_owed =
         !is_small(waiting) && gained < unit.most && has_long_to_go(*job) && keeps_as_much(*job);
-    if ((has_enough && !is_owed) || !gives_way(*job)) continue;
+    if (has_enough && !is_owed) continue;
+    const TurnVerdict verdict = judge_turn(facts_of(*job));
+    if (!gives_turn(verdict)) continue;
     ending.push_back(job);
+    reasons.push_back(fmt::format("job {}, since {}", job->id, words_for(verdict)));
     holdings[job->user] -= occupancy.held_by(*job);
     gained += occupancy.held_by(*job);
     has_enough = has_enough || is_enough(ending);
   }
   const bool must = is_small(waiting) || std::ranges::all_of(ending, has_passed);
-  if (!has_enough || !(must || disks_can_keep(ending, occupancy))) ending.clear();
+  if (!has_enough || !(must || disks_can_keep(ending, occupancy))) return {};
+  spdlog::info("job {} is to get the turn of {}", waiting.id, fmt::join(reasons, "; and of "));
   return ending;
 }
 

@@ -1,6 +1,5 @@
-// Which running jobs give their turn to the first in line. Such a job stops at a save, frees all
-// its machines, and joins the line. Estimates of time may be wrong by any factor, so they only
-// hasten or put off what happens anyway once a turn has lasted long.
+// Which running jobs give their turn to a waiting one, by turn_rules.hpp. Such a job stops at a
+// save, frees all its machines, and joins the line.
 #pragma once
 
 #include <functional>

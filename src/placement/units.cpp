@@ -63,25 +63,27 @@ struct Party {
 Unit& unit_of(const LiveJob& live, const Occupancy& occupancy) {
   const Share machine = occupancy.typical_machine();
   std::optional<Unit>& unit = live.unit;
-  if (unit && unit->machine.threads == machine.threads &&
+  const auto cluster = static_cast<std::size_t>(occupancy.threads() / machine.threads);
+  if (unit && unit->machine.threads == machine.threads && !differ(unit->cluster, cluster, 4) &&
       !differ(unit->machine.memory, machine.memory, 16) &&
       !differ(unit->machine.disk, machine.disk, 4)) {
     return *unit;
   }
   const control::Demand& demand = live.demand;
   const auto blocks = static_cast<double>(demand.blocks.size());
-  const auto cluster = static_cast<std::size_t>(occupancy.threads() / machine.threads);
-  const double least =
-      std::min<double>(blocks, machines_of(demand, machine, cluster) * machine.threads);
+  const std::size_t machines =
+      std::min(machines_of(demand, machine, cluster), demand.blocks.size());
+  const double least = std::min<double>(blocks, machines * machine.threads);
   const double on_least = demand.core_seconds / evaluations(live.job) / least;
   const double most = on_least > 2 * demand.exchange_seconds ? blocks * demand.beats : least;
-  return unit.emplace(Unit{least, most, machine});
+  return unit.emplace(Unit{least, most, machine, cluster, machines});
 }
 
 bool may_share(const LiveJob& live, const LiveJob& other, const Occupancy& occupancy) {
   if (is_small(live) || is_small(other) || other.paused()) return true;
   const Unit& unit = unit_of(live, occupancy);
-  return (unit.least <= unit.machine.threads && other.run.placement.nodes.size() == 1) ||
+  return (unit.least <= unit.machine.threads && unit.machines == 1 &&
+          other.run.placement.nodes.size() == 1) ||
          !other.can_save() || unit.least + unit_of(other, occupancy).least > occupancy.threads();
 }
 
@@ -107,19 +109,20 @@ Allotment::Allotment(const LiveJobs& live_jobs, const Occupancy& occupancy) {
       const bool is_fixed = !live.can_save();
       add(live, is_fixed ? occupancy.held_by(live) : least_of(live), party);
     } else if (wants_machines(live, live_jobs)) {
-      party.waiting.push_back(&live);
+      live.waiting.is_heir ? party.waiting.push_front(&live) : party.waiting.push_back(&live);
     }
     party.since = std::min(party.since, live.waiting.first_since);
   }
   beyond_units_ = left;
 
-  using Place = std::tuple<bool, double, Duration, JobId, Party*>;
+  using Place = std::tuple<bool, bool, double, Duration, JobId, Party*>;
   std::priority_queue<Place, std::vector<Place>, std::greater<>> turns;
   const auto enter = [&](Party& party) {
     if (party.waiting.empty() && party.growing.empty()) return;
     const auto [is_brief, id] = party.waiting.empty() ? std::ranges::min(party.growing)
                                                       : std::pair(false, party.waiting[0]->id);
-    turns.emplace(is_brief, party.threads, party.since, id, &party);
+    const bool has_heir = !party.waiting.empty() && party.waiting[0]->waiting.is_heir;
+    turns.emplace(!has_heir, is_brief, party.threads, party.since, id, &party);
   };
   for (auto& [user, party] : parties) enter(party);
   const auto rank = [this](auto job) { return std::pair(job.first, dues_.at(job.second).threads); };

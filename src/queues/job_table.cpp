@@ -107,7 +107,10 @@ void JobTable::load(const Record& record) {
     live_.at(id).is_shown_save_recorded = true;
   }
   if (is(keys::run)) live_.at(id).run = from_record<control::RunRecord>(record);
-  if (is(keys::run) && live_.at(id).run.epoch > 0) started_.insert(id);
+  if (is(keys::run) && live_.at(id).run.epoch > 0) {
+    started_.insert(id);
+    live_.at(id).turn = placement::Turn::from_record(live_.at(id).run.turn, host_.now());
+  }
   if (of_live_job) seal(live_.at(id));
   if (is(keys::token)) spend(from_record<Token>(record), id);
 }
@@ -291,6 +294,7 @@ bool JobTable::resume(LiveJob& live, const Job& job) {
 
 Record JobTable::run_record(LiveJob& live) {
   live.age(host_.now());
+  live.run.turn = live.turn.to_record(host_.now());
   return to_record(keys::of(keys::run, live.id), live.run);
 }
 

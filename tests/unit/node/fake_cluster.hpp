@@ -59,6 +59,10 @@ class FakeCluster {
     run_on(name);
   }
 
+  void give_notice(const NodeName& name, Duration length) {
+    nodes_.at(name)->agent.take_notice(length);
+  }
+
   FakeServices& services(const NodeName& name) { return nodes_.at(name)->services; }
   const View& view(const NodeName& name) const { return nodes_.at(name)->agent.view(); }
   NodeName leader() { return ask(admin, jobs::GetView{}).leader; }
