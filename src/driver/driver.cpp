@@ -246,15 +246,17 @@ void Driver::make_room() {
   if (auto progress = work_->saves.drop_checkpoints(films)) record(std::move(*progress), [] {});
 }
 
-/// A save needs all its checkpoints, so once one has found no room, no later one would.
+/// A save needs all its checkpoints, so once they have filled the disks, no later save finds room.
+/// A single failure may be for room that is about to be freed.
 void Driver::make_room_for_steps() {
   const auto first_save = work_->saves.first_save();
   if (has_ended() || recording_ || !first_save || !has_room_for_steps()) return;
   const std::uint32_t handled = std::max({*first_save, crowded_out_, work_->saves.last_number()});
   if (report_.crowded_out <= handled) return;
-  crowded_out_ = report_.crowded_out;
-  if (thinned_ && host_.now() - *thinned_ < wait_for_room) return;
-  thinned_ = host_.now();
+  const bool is_first = std::exchange(crowded_out_, report_.crowded_out) <= work_->saves.last_number();
+  if (is_first) crowded_out_since_ = host_.now();
+  if (host_.now() - crowded_out_since_ < wait_for_room) return;
+  crowded_out_since_ = host_.now();
   std::optional<Progress> progress = work_->saves.thin_out();
   order_.save_plan.sparse_until = work_->saves.sparse_until();
   if (progress) record(std::move(*progress), [this] { advance(); });

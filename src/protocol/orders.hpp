@@ -141,7 +141,7 @@ struct Report {
   /// Those that are new. Unlike the rest, they are neither merged nor repeated.
   std::vector<TimeSample> samples;
   bool omits_totals = false;  ///< They went with an earlier report.
-  std::uint32_t crowded_out = 0;  ///< The last save that failed for lack of room.
+  std::uint32_t crowded_out = 0;  ///< The last save that failed for room that pieces have taken.
   ADHEX_FIELDS(job, epoch, stage, done, totals, slowest_tick, fastest_tick, saves, save_seconds,
                effort, paces, silences, fault, note, writing, earlier_work, written, stuck,
                lacks_room, samples, omits_totals, crowded_out)

@@ -201,6 +201,7 @@ std::uint64_t LocalCopies::kept_from_saves() const {
 
 std::uint64_t LocalCopies::room_for_saves_after(std::uint64_t freed) const {
   const std::uint64_t free = free_bytes();
+  if (free == 0) return 0;  // Other files may want the pieces' room too.
   const std::uint64_t taken = bytes_writing_ + reserve(Worth::recomputable, free + bytes_);
   return free + freed - std::min(free + freed, taken);
 }
