@@ -654,6 +654,10 @@ Standing Driver::standing() const {
   standing.lacks_room = host_.now() - crowded_since_.value_or(host_.now()) > long_wait_for_room;
   if (withholds_steps_ && standing.note.empty())
     standing.note = "it saves no step, since the disks have no room for one beside its result";
+  if (work_->saves.sparse_until() != 0) {
+    standing.note = fmt::format("it saves fewer checkpoints, since the disks are too full{}{}",
+                                standing.note.empty() ? "" : ": ", standing.note);
+  }
   if (report_.fault) standing.note = report_.fault->message;
   const auto& saved = work_->saves.last();
   if (saved && !assignment_.single_machine) standing.saved = saved->position;

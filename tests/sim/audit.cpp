@@ -285,6 +285,9 @@ void Audit::check_save(JobId id, const Progress& progress) {
     if (!progress.holds_last) ++saves_freed_;
     work_.fall_back(id, progress.epoch);
   }
+  // The bound on work holds only for a save that has all its checkpoints.
+  if (saves::decode_state(progress.state).standing.note.starts_with("it saves fewer checkpoints"))
+    work_.fall_back(id, progress.epoch);
   ++saves_;
 }
 
