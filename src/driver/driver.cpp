@@ -253,7 +253,8 @@ void Driver::make_room_for_steps() {
   if (has_ended() || recording_ || !first_save || !has_room_for_steps()) return;
   const std::uint32_t handled = std::max({*first_save, crowded_out_, work_->saves.last_number()});
   if (report_.crowded_out <= handled) return;
-  const bool is_first = std::exchange(crowded_out_, report_.crowded_out) <= work_->saves.last_number();
+  const bool is_first =
+      std::exchange(crowded_out_, report_.crowded_out) <= work_->saves.last_number();
   if (is_first) crowded_out_since_ = host_.now();
   if (host_.now() - crowded_out_since_ < wait_for_room) return;
   crowded_out_since_ = host_.now();

@@ -129,7 +129,7 @@ class Driver {
   std::optional<FailedCheck> failed_check_;
   std::optional<Duration> crowded_since_;
   std::uint32_t crowded_out_ = 0;  ///< As last reported.
-  Duration crowded_out_since_{};  ///< With no record, and no room made.
+  Duration crowded_out_since_{};   ///< With no record, and no room made.
 
   Duration started_;
   Duration last_record_;

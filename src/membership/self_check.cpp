@@ -27,7 +27,7 @@ std::optional<Defect> SelfCheck::check_disk() {
     return Defect{Defect::Kind::disk, "has a disk that " + how, true};
   };
   times_full_ =
-      joiner_.offer().capacity.room_for_saves() == 0 ? std::min(times_full_ + 1, times_until_full) : 0;
+      joiner_.offer().capacity.free_disk == 0 ? std::min(times_full_ + 1, times_until_full) : 0;
   if (disk_.needs_test()) test_disk();
   if (disk_.hangs()) return failing("hangs");
   const std::optional<std::string>& error = disk_.error();

@@ -1,6 +1,6 @@
-// The disks' room for two copies, over the whole cluster. Third copies count as room, since they make
-// way. A job whose inputs and result the disks can't take would fill them and wait, and every other
-// with it.
+// The disks' room for two copies, over the whole cluster. Third copies count as room, since they
+// make way. A job whose inputs and result the disks can't take would fill them and wait, and every
+// other with it.
 #pragma once
 
 #include <optional>

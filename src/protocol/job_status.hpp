@@ -83,7 +83,7 @@ struct Capacity {
   /// What removing all its pieces would add to `room`. Other files keep the rest of `disk`.
   std::optional<std::uint64_t> removable;
   std::map<JobId, std::uint64_t> checkpoints;  ///< What each job's have taken from `free_disk`.
-  std::uint64_t yieldable_to_saves = 0;  ///< What third copies would add to `free_disk`.
+  std::uint64_t yieldable_to_saves = 0;        ///< What third copies would add to `free_disk`.
   ADHEX_FIELDS(threads, memory, free_disk, speed, disk, room, yieldable, volume, removable,
                checkpoints, yieldable_to_saves)
 

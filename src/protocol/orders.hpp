@@ -140,7 +140,7 @@ struct Report {
   bool lacks_room = false;        ///< For a piece that must be written.
   /// Those that are new. Unlike the rest, they are neither merged nor repeated.
   std::vector<TimeSample> samples;
-  bool omits_totals = false;  ///< They went with an earlier report.
+  bool omits_totals = false;      ///< They went with an earlier report.
   std::uint32_t crowded_out = 0;  ///< The last save that failed for room that pieces have taken.
   ADHEX_FIELDS(job, epoch, stage, done, totals, slowest_tick, fastest_tick, saves, save_seconds,
                effort, paces, silences, fault, note, writing, earlier_work, written, stuck,

@@ -123,11 +123,14 @@ std::uint64_t results_of_running(JobTable& job_table) {
   });
 }
 
-/// What a job that takes `own` bytes leaves to the running ones.
-std::uint64_t left_to_others(JobTable& job_table, const LiveJob& live, std::uint64_t own) {
+/// What a job that takes `own` bytes leaves to the running ones, if some are `ending` first.
+std::uint64_t left_to_others(JobTable& job_table, const LiveJob& live, std::uint64_t own,
+                             const std::set<JobId>& ending = {}) {
   return claims_of_started(job_table, [&](const LiveJob& other) {
     const bool counts = other.id != live.id && keeps_claim(other);
-    return counts * std::min(result_and_steps(other), most_left_to_others * own);
+    const std::uint64_t claim =
+        ending.contains(other.id) ? other.demand.lasting.outputs : result_and_steps(other);
+    return counts * std::min(claim, most_left_to_others * own);
   });
 }
 
@@ -228,8 +231,7 @@ bool crowds_saves(JobTable& job_table, std::uint64_t inputs, std::uint64_t room,
     lasting += still_to_write(other);
   }
   return !jobs.empty() &&
-         saves + lasting >
-             room_on_disks(occupancy, When::now_for_saves, jobs).value_or(UINT64_MAX);
+         saves + lasting > room_on_disks(occupancy, When::now_for_saves, jobs).value_or(UINT64_MAX);
 }
 
 /// Its caller may remove results only after it has submitted all. So the inputs wait only for jobs
@@ -240,14 +242,49 @@ bool crowds_its_queue(JobTable& job_table, const std::string& name, const Job& j
   if (!size || found == job_table.queues().end() || found->second.live.empty()) return false;
   const JobTable::Queue& queue = found->second;
   const std::uint64_t sure = at_least(room);
-  const std::uint64_t next = largest_before(job_table, queue, job_table.last_id() + 1,
-                                            std::not_fn(keeps_claim));
+  const std::uint64_t next =
+      largest_before(job_table, queue, job_table.last_id() + 1, std::not_fn(keeps_claim));
   const std::uint64_t running = results_of_running(job_table);
   const std::uint64_t coming = inputs + job_table.fresh_bytes().sum();
   const std::uint64_t claimed = running + largest_with_room(job_table, queue, room);
   const bool is_short = coming + running + next > sure;
   const bool harms = claimed > 0 && coming + claimed > sure;
   return harms || (is_short && locks_out(job_table, queue, job, *size));
+}
+
+/// Once the jobs that are `ending` have freed their saves, and written their results. What its own
+/// saves have taken counts as room too. A movie's size is known exactly, so it needs no margin. It
+/// also has room for steps, which then add only the finished beats' maps.
+bool has_room_for_steps_after(std::set<JobId> ending, JobTable& job_table, const LiveJob& live,
+                              const placement::Occupancy& occupancy) {
+  const std::optional<std::uint64_t> room = room_on_disks(occupancy);
+  if (!room || bytes_of_steps(live) == 0) return true;
+  const std::uint64_t result = live.demand.lasting.outputs;
+  const std::uint64_t movie =
+      live.job.kind == JobKind::fit ? 0 : std::min(movie_bytes(live.job), result);
+  const std::uint64_t steps =
+      movie > 0 ? result - movie : std::max(bytes_of_one_step(live), second_search_bytes(live.job));
+  const std::uint64_t margin = (result - movie + steps) / 8;
+  const std::uint64_t own = still_to_write(live) + steps + margin;
+  const std::uint64_t left = left_to_others(job_table, live, own, ending);
+  ending.insert(live.id);
+  const std::uint64_t freed = room_on_disks(occupancy, When::now_for_saves, ending).value_or(0) -
+                              room_on_disks(occupancy, When::now_for_saves).value_or(0);
+  return own + left <= *room + freed;
+}
+
+/// A large job would rather wait than run unsaved, but only for the jobs before it, which end by
+/// themselves.
+bool awaits_room_for_steps(JobTable& job_table, const LiveJob& live,
+                           const placement::Occupancy& occupancy) {
+  if (is_small(live)) return false;
+  std::set<JobId> before;
+  for (const LiveJob& other : job_table.started()) {
+    count_work(200ns);
+    if (other.id < live.id && goes_on_saving(other)) before.insert(other.id);
+  }
+  return !before.empty() && !has_room_for_steps_after({}, job_table, live, occupancy) &&
+         has_room_for_steps_after(before, job_table, live, occupancy);
 }
 
 }  // namespace
@@ -271,6 +308,8 @@ std::optional<std::string> start_waits_for(JobTable& job_table, const LiveJob& l
                        format_bytes(own), rest);
   };
   if (own > at_most(*room)) return lack("; remove some results");
+  if (awaits_room_for_steps(job_table, live, occupancy))
+    return "room on the disks for its saves, which the jobs before it will free";
   if (!is_behind_others(job_table, live)) {
     if (own + left_to_others(job_table, live, own) <= at_most(*room)) return std::nullopt;
     return lack(" beside those of the running jobs; remove some results");
@@ -286,22 +325,9 @@ std::optional<std::string> start_waits_for(JobTable& job_table, const LiveJob& l
   return lack(" beside those of the running jobs and of those before it in its queue");
 }
 
-/// What its saves have taken already counts as room. A movie's size is known exactly, so it needs
-/// no margin. It also has room for steps, which then add only the finished beats' maps.
 bool has_room_for_steps(JobTable& job_table, const LiveJob& live,
                         const placement::Occupancy& occupancy) {
-  const std::optional<std::uint64_t> room = room_on_disks(occupancy);
-  if (!room || bytes_of_steps(live) == 0) return true;
-  const std::uint64_t result = live.demand.lasting.outputs;
-  const std::uint64_t movie =
-      live.job.kind == JobKind::fit ? 0 : std::min(movie_bytes(live.job), result);
-  const std::uint64_t steps =
-      movie > 0 ? result - movie : std::max(bytes_of_one_step(live), second_search_bytes(live.job));
-  const std::uint64_t margin = (result - movie + steps) / 8;
-  const std::uint64_t own = still_to_write(live) + steps + margin;
-  const std::uint64_t taken = room_on_disks(occupancy, When::now_for_saves, {live.id}).value_or(0) -
-                              room_on_disks(occupancy, When::now_for_saves).value_or(0);
-  return own + left_to_others(job_table, live, own) <= *room + taken;
+  return has_room_for_steps_after({}, job_table, live, occupancy);
 }
 
 std::optional<std::string> admit_inputs(JobTable& job_table, const Job& job,

@@ -359,7 +359,9 @@ void SaveTracker::recorded(const Progress& progress) {
 Fingerprint SaveTracker::seal() const {
   Fingerprinter all;
   for (const CheckpointPlan::Rest& rest : plan_.rests()) all.add(rest.beats);
-  if (beat_) all.add(fingerprint(beat_->point, beat_->end, beat_->first_save, beat_->dropped, beat_->is_sparse));
+  if (beat_)
+    all.add(
+        fingerprint(beat_->point, beat_->end, beat_->first_save, beat_->dropped, beat_->is_sparse));
   all.add(fingerprint(rounds_, unbegun_, last_, complete_, sums_, next_, kept_, shown_, commit_,
                       carried_, frames_, all_samples_, inherited_));
   if (!frames_.empty()) plant_flip_at("flip-in-the-list-of-frames", &frames_.begin()->second.job);
@@ -437,7 +439,8 @@ std::optional<Progress> SaveTracker::thin_out() {
   }
   Items spared = inherited_;
   for (std::size_t place = 0; const auto& [round, id] : checkpoints) {
-    if (++place % 2 == 0 || checkpoints.size() <= fewest_checkpoints) spared.try_emplace(id.name, id);
+    if (++place % 2 == 0 || checkpoints.size() <= fewest_checkpoints)
+      spared.try_emplace(id.name, id);
   }
   return freeing(spared, first_needed_by_beat());
 }

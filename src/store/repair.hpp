@@ -122,7 +122,7 @@ class Repair {
   std::uint64_t room_kept_ = 0;
   Duration room_kept_until_{};
   std::optional<Duration> saves_wait_since_;  ///< With no copy given up.
-  Queue without_room_;  ///< For their third copies.
+  Queue without_room_;                        ///< For their third copies.
   bool probing_ = false;
   bool made_with_one_machine_ = false;
   bool leaves_one_machine_ = false;

@@ -1,4 +1,5 @@
-// Third copies make way for other pieces' first two, a save's too. They are made again once there is room.
+// Third copies make way for other pieces' first two, a save's too. They are made again once there
+// is room.
 #include <algorithm>
 
 #include "store/repair.hpp"
@@ -33,8 +34,8 @@ void Repair::make_room(std::uint64_t bytes) {
   start_tasks();
 }
 
-/// Any of its copies that have a third may go, which is three times its share. But the other holders
-/// may not confirm them, and then saves must not crawl.
+/// Any of its copies that have a third may go, which is three times its share. But the other
+/// holders may not confirm them, and then saves must not crawl.
 bool Repair::makes_room_for_save(std::uint64_t bytes) {
   constexpr Duration longest_wait = std::chrono::seconds(5);
   if (local_.room(Worth::recomputable) > bytes) return false;  // The disk itself has refused it.

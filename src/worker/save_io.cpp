@@ -191,7 +191,8 @@ void SaveIo::write_next(std::size_t block) {
         const bool written = !error;
         if (error) note_failed_step(*error);
         Writer& writer = writers_.at(block);
-        if (error && error->kind == Kind::lacks_room) crowded_out_ = std::max(crowded_out_, writer.save);
+        if (error && error->kind == Kind::lacks_room)
+          crowded_out_ = std::max(crowded_out_, writer.save);
         writer.written += written ? 1 : 0;
         written ? writer.left.pop_front() : writer.left.clear();
         room_.hold(block, writer.left);

@@ -112,6 +112,12 @@ void Faults::provoke_moves() {
   world_.after(2s + random.up_to(8s), [this] { provoke_moves(); });
 }
 
+void Faults::provoke_drains() {
+  if (healed_) return;
+  if (draining_ == 0) drain_for_a_while(choose_victim());
+  world_.after(2s + world_.random.up_to(12s), [this] { provoke_drains(); });
+}
+
 void Faults::drain_for_a_while(SimNode& node) {
   using Action = jobs::ChangeNode::Action;
   if (node.gone || std::exchange(node.retiring, true)) return;

@@ -22,6 +22,8 @@ class Faults {
   void start(Duration mean_gap, Harm worst, std::string_view frequent = {});
   /// Also keeps giving jobs cause to move, and aims faults at the seconds in which they do.
   void provoke_moves();
+  /// One node at a time, with no fault, until healed.
+  void provoke_drains();
   void strike_until_healed();
   /// Ends all faults, and starts no more.
   void heal();

@@ -44,6 +44,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--machines", scenario.machines, "By default each seed picks 1 to 9")
       ->check(CLI::Range(1, 1000));
   app.add_flag("--moves", scenario.moves, "Keep moving the jobs, with faults during the moves");
+  app.add_flag("--tight", scenario.tight, "No faults, but drains, on tight and unequal disks");
   app.add_option("--zones", scenario.zones, "Deal the machines into so many zones");
   app.add_flag("--archive", scenario.archive, "Give the cluster an archive that fails");
   app.add_option("--frequent", scenario.frequent_fault, "A kind of fault that fills half a storm");

@@ -6,9 +6,12 @@
 
 #include "archive/cluster/backup.hpp"
 #include "base/planted.hpp"
+#include "protocol/lasting_bytes.hpp"
+#include "saves/checkpoint_plan.hpp"
 #include "sim/faults.hpp"
 #include "sim/sim_client.hpp"
 #include "sim/sim_log.hpp"
+#include "store/copy.hpp"
 
 namespace adhex::sim {
 namespace {
@@ -28,9 +31,23 @@ constexpr std::uint64_t shared_jobs = 12;
 struct KnownJob {
   Workload workload;
   Fingerprint undisturbed;
+  std::uint64_t lasting_bytes = 0;  ///< That one copy of its inputs and result really takes.
 };
 
-Fingerprint run_undisturbed(const Workload& workload) {
+std::uint64_t bytes_of_precious_pieces(SimCluster& cluster) {
+  std::map<PieceId, std::uint64_t> sizes;
+  for (SimNode& node : cluster.nodes()) {
+    for (const auto& [file, bytes] : node.host.disk().files) {
+      const auto name = store::FileName::parse(file);
+      if (name && name->worth == store::Worth::precious) sizes[name->id] = bytes.size();
+    }
+  }
+  std::uint64_t sum = 0;
+  for (const auto& [id, size] : sizes) sum += size;
+  return sum;
+}
+
+KnownJob run_undisturbed(const Workload& workload) {
   World world(0);
   const SimLog log(world, false);
   SimCluster cluster(world, {});
@@ -42,17 +59,15 @@ Fingerprint run_undisturbed(const Workload& workload) {
   audit.expect(errand.finished(), "it did not finish");
   audit.expect(errand.has_gradient() || workload.job.kind != JobKind::gradient, "no gradient");
   if (!audit.violation().empty()) fail("in an undisturbed run: {}", audit.violation());
-  return errand.fingerprint();
+  return {workload, errand.fingerprint(), bytes_of_precious_pieces(cluster)};
 }
 
 /// `side` is 0 for a small job.
 const KnownJob& known_job(std::uint64_t seed, int side) {
   static std::map<std::pair<std::uint64_t, int>, KnownJob> known;
-  if (!known.contains({seed, side})) {
-    Workload workload = side == 0 ? small_workload(seed) : wide_workload(seed, side);
-    Fingerprint fingerprint = run_undisturbed(workload);
-    known[{seed, side}] = {std::move(workload), std::move(fingerprint)};
-  }
+  if (!known.contains({seed, side}))
+    known[{seed, side}] =
+        run_undisturbed(side == 0 ? small_workload(seed) : wide_workload(seed, side));
   return known[{seed, side}];
 }
 
@@ -60,6 +75,7 @@ enum class Trial : std::uint8_t {
   storm,           ///< Faults of every kind, and then none.
   loss,            ///< One fault that lasts. No job may go back behind its last saved step.
   storm_and_loss,  ///< Faults that spare the data, and then one that lasts.
+  calm,            ///< None, on tight disks. No job may repeat a step, or wait for good.
 };
 
 struct Plan {
@@ -115,6 +131,12 @@ Plan make_plan(const Scenario& scenario) {
     plan.trial = Trial::storm;
     plan.work = 40s;
   }
+  if (scenario.tight) {
+    plan.shape.machines = std::max(plan.shape.machines, 4);
+    plan.shape.outside_leader = false;
+    plan.trial = Trial::calm;
+    plan.work = 60s;
+  }
   size_machines(plan, random);
   return plan;
 }
@@ -139,9 +161,14 @@ class Story {
     operator_.follow("shared");
     watch_warnings();
     if (plan_.shape.uses_archive) spoil_archive();
+    if (plan_.trial == Trial::calm) tighten_disks();
     for (const KnownJob* job : plan_.jobs) add_errand(*job);
-    if (plan_.trial != Trial::loss) plan_.moves ? weather_moves() : weather_storm();
-    if (plan_.trial != Trial::storm) {
+    if (plan_.trial == Trial::calm) {
+      weather_drains();
+    } else if (plan_.trial != Trial::loss) {
+      plan_.moves ? weather_moves() : weather_storm();
+    }
+    if (plan_.trial == Trial::loss || plan_.trial == Trial::storm_and_loss) {
       wait_for_errands(world_.random.up_to(plan_.work + 3s));
       faults_.strike_until_healed();
       has_full_zone_ = has_room_in_only_one_zone();
@@ -207,6 +234,46 @@ class Story {
     world_.after(random.up_to(3s), [&errand] { errand.start(); });
     if (random.chance(0.1)) {
       world_.after(random.up_to(15s), [&errand, change] { errand.change(change); });
+    }
+  }
+
+  /// They hold two copies of all that the jobs claim or keep, and from little more to several times
+  /// as much. One machine's may be far larger than the rest.
+  void tighten_disks() {
+    Random& random = world_.random;
+    std::uint64_t lasting = 0;
+    for (const KnownJob* known : plan_.jobs) {
+      const LastingBytes claimed = lasting_bytes(known->workload.job);
+      lasting += std::max(known->lasting_bytes, claimed.inputs + claimed.outputs);
+    }
+    const std::uint64_t room = lasting * random.one_of(std::array{3, 4, 6, 10, 30}) / 2;
+    const int machines = plan_.shape.machines;
+    const int matched = plan_.shape.zones == 2 ? machines / 2 : (machines - 1) / 2;
+    for (SimNode& node : cluster_.nodes()) {
+      SimDisk& disk = node.host.disk();
+      disk.whole = disk.capacity = room / matched * random.one_of(std::array{1, 1, 1, 2, 50});
+    }
+    world_.run_for(15s);
+  }
+
+  void weather_drains() {
+    faults_.provoke_drains();
+    wait_for_errands(3min);
+    faults_.heal();
+  }
+
+  /// The save that opens a beat may lack that beat's first round.
+  void check_nothing_is_repeated(const Errand& errand, const Job& job) {
+    for (const Recovery& move : errand.outcome().recoveries) {
+      Position allowed = move.saved;
+      if (allowed.phase <= Phase::forward && allowed.step == 0)
+        allowed = {allowed.evaluation, allowed.beat, Phase::forward, job.problem.round_steps};
+      const bool is_coarse =
+          move.position.phase == Phase::coarse && move.position.evaluation == move.saved.evaluation;
+      audit_.expect(is_coarse || !saves::comes_before(allowed, move.position),
+                    "with no fault, job {} went back from evaluation {}, step {} to {}, {}: {}",
+                    errand.status().summary.id, move.position.evaluation, move.position.step,
+                    move.saved.evaluation, move.saved.step, move.cause);
     }
   }
 
@@ -294,6 +361,8 @@ class Story {
                     "job {} differs from its undisturbed run, with {} digest", status.summary.id,
                     errand.fingerprint().digest == plan_.jobs[i]->undisturbed.digest ? "the same"
                                                                                      : "another");
+      if (plan_.trial == Trial::calm)
+        check_nothing_is_repeated(errand, plan_.jobs[i]->workload.job);
     }
     const std::size_t for_room = has_full_zone_ ? audit_.saves_freed() : 0;
     audit_.expect(plan_.trial != Trial::loss || audit_.fallbacks() == for_room,

@@ -18,6 +18,8 @@ struct Scenario {
   bool moves = false;  ///< Jobs run for long enough to be moved, and keep getting cause to.
   int zones = 0;       ///< With any, storms also take whole zones, and machines leave with notice.
   bool archive = false;  ///< The cluster has one, which fails until the jobs are done.
+  /// Nothing fails, but the disks are tight and unequal, and nodes keep being drained.
+  bool tight = false;
 };
 
 struct Verdict {

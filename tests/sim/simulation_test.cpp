@@ -43,6 +43,17 @@ TEST_F(Simulation, KeepsThemWithFaultsDuringMoves) {
   EXPECT_GT(moves, sweeps_are_whole ? 30U : 0U);
 }
 
+TEST_F(Simulation, RepeatsNoStepAndEndsEveryJobOnTightDisksWithoutFaults) {
+  std::size_t moves = 0;
+  for (std::uint64_t seed = 0; seed < swept(20); ++seed) {
+    const Verdict verdict = simulate({.seed = seed, .zones = seed % 2 == 0 ? 0 : 2, .tight = true});
+    EXPECT_EQ(verdict.violation, "")
+        << "replay it: adhex_sim " << seed << " --tight --zones " << seed % 2 * 2;
+    moves += verdict.moves;
+  }
+  EXPECT_GT(moves, sweeps_are_whole ? 20U : 0U);
+}
+
 TEST_F(Simulation, KeepsThemIfNodesAreDrainedAgainJustAfterAResume) {
   for (std::uint64_t seed = 0; seed < swept(20); ++seed) {
     EXPECT_EQ(simulate({.seed = seed, .frequent_fault = "second drain"}).violation, "")

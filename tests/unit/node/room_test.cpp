@@ -272,6 +272,45 @@ TEST(Disks, AreNotPromisedToTwoResultsThatFitOnlyAlone) {
   EXPECT_THAT(cluster.status(second).waits_for, HasSubstr("beside those of the running jobs"));
 }
 
+TEST(Disks, AreKeptForAJobThatWaitsForItsTurn) {
+  const Job large = with_result_of(40, 3000);
+  FakeCluster cluster({.nodes = 3, .memory = least_of(large) * 5 / 4});
+  for (const char* node : {"n1", "n2"}) {
+    cluster.memories[node] = 1;
+    cluster.restart(node);
+  }
+  set_disks(cluster, {40, 40, 40}, {40, 40, 40});
+  const JobId hers = cluster.submit(alice, large);
+  cluster.start_of(hers);
+  const JobId his = cluster.submit(bob, large);
+  const JobId brief = cluster.submit({"cy"}, with_result_of(2, 20));
+  cluster.start_of(brief);
+  cluster.world.run_for(5s);
+  ASSERT_THAT(cluster.status(hers).nodes, ::testing::IsEmpty());
+  EXPECT_THAT(cluster.status(his).waits_for, HasSubstr("room on the disks"));
+}
+
+TEST(Disks, MakeALargeJobWaitToSaveOnlyForRoomThatAnEarlierOneFrees) {
+  const Job job = job_taking(100, {1, 1, 1});
+  for (const bool will_be_freed : {true, false}) {
+    FakeCluster cluster({.nodes = 3});
+    set_disks(cluster, {100, 100, 100}, {100, 100, 100});
+    const JobId hers = cluster.submit(alice, job);
+    cluster.start_of(hers);
+    for (const char* node : {"n0", "n1", "n2"})
+      cluster.services(node).checkpoints[hers] = will_be_freed ? 80 * mebibyte : 0;
+    set_disks(cluster, {100, 100, 100}, {8, 8, 8});
+    const JobId his = cluster.submit(bob, job);
+    if (will_be_freed) {
+      cluster.world.run_for(20s);
+      EXPECT_THAT(cluster.status(his).waits_for, HasSubstr("for its saves"));
+      for (const char* node : {"n0", "n1", "n2"}) cluster.services(node).checkpoints.clear();
+      set_disks(cluster, {100, 100, 100}, {100, 100, 100});
+    }
+    EXPECT_EQ(cluster.start_of(his, 1, 2min).assignment.withholds_steps, !will_be_freed);
+  }
+}
+
 TEST(Disks, OfferTheRoomOfThirdCopies) {
   FakeCluster cluster({.nodes = 3});
   for (const char* node : {"n0", "n1", "n2"}) cluster.services(node).yieldable = 20 * mebibyte;
