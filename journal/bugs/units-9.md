@@ -1,0 +1,9 @@
+# units-9: a job with few blocks got one machine where it needed four
+
+**Found** in 0.6.0 by a model working as a tester. Such jobs recomputed their steps five times.
+
+**Cause.** A unit was kept only as threads, and those were capped by the blocks.
+
+**Fix.** A unit also has its machines, and a job gets at least those. A unit is also made anew when the cluster's size changes by a quarter.
+
+**Test.** `FewBlocks.GetTheMachinesWhoseMemoryTheyNeedHoweverManyThreadsOneHas`.

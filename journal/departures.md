@@ -1,0 +1,21 @@
+# Moves that cost no work, and saves on full disks
+
+## The problem
+Testers showed that turns, resizes and drains lost work with no fault: a few steps often, and everything on tight disks. Each order to yield had a deadline, and any record ended the epoch.
+
+## Moves
+An order has a deadline only if something forces it: a notice, parking, a node that stalls, or the end of the saves' numbers. A job that can't compute for 10 s is also stopped. Any other order ends the epoch only at the record of the save at which the blocks have halted (`driver/departure`).
+
+- Blocks halted only at the pacer's saves. Short beats and a fit's iterations have none, so they would never have moved. The blocks now also halt at the save that opens a beat, and at an iteration's.
+- With a small `save_every` and slow disks a write is always under way, and the pacer ordered nothing. For a move it now orders a save behind those writes.
+- After three failed halts the driver calls the move off, and says for a minute that it can't save. The leader then asks another job.
+- A first try said that a fit can't save whenever it had skipped a save for lack of room. That changes several times in an iteration, so such a fit never moved. It now counts as able until its first search is over.
+
+Not built: halting only the largest part of unconnected tissue. That would move such jobs sooner, and would repeat the other parts' lead.
+
+## Saves that find no room
+The first try freed checkpoints at the first failed save. Two fault tests showed the mistake: where other files fill the disks for a moment, that costs recomputation and gains nothing. It now takes failures for 4 s, on disks whose room is taken by pieces.
+
+Third copies could have been kept out of the checkpoints' room from the start. But how much room jobs will want is not known, so they make way on demand instead.
+
+Counting third copies as room in a node's check of its own disk failed too. One of two zones holds its only copy of each piece, and can give up none. The warning of a full zone was then missing.
