@@ -39,6 +39,7 @@ struct Axis {
   std::string unit;                 ///< Of the coordinates.
   std::vector<std::string> labels;  ///< In place of coordinates.
   std::vector<Axis> beside;         ///< The further coordinates along it.
+  bool is_unit_assumed = false;     ///< See settle_clock().
 };
 
 /// 0, 1 or 2 for the name x, y or z.
@@ -74,11 +75,12 @@ enum class VectorAxes : std::uint8_t { unstated, itk, ras, lps, voxel };
 
 /// What reading left open. Whether that matters depends on the key that takes the array.
 struct Gaps {
-  std::string cut_off;         ///< Why a table's last number seems to be cut short.
-  std::string unwritten;       ///< Which part was never written, and reads as a number.
-  std::string unsure_row;      ///< Which line of a table may or may not be a row of values.
-  bool numbered_rows = false;  ///< Whether a table's first column may number its rows.
-  std::string mixed_units;     ///< Two headings of a matrix that differ in their units.
+  std::string cut_off;             ///< Why a table's last number seems to be cut short.
+  std::string unwritten;           ///< Which part was never written, and reads as a number.
+  std::string unsure_row;          ///< Which line of a table may or may not be a row of values.
+  bool text_under_header = false;  ///< Whether rows of text were passed over there.
+  bool numbered_rows = false;      ///< Whether a table's first column may number its rows.
+  std::string mixed_units;         ///< Two headings of a matrix that differ in their units.
   std::vector<std::string> unknown_flags;  ///< The columns or coordinates that may be flags.
   std::string out_of_range;  ///< How many values its valid range excludes, beside its marks.
   bool stale_range = false;  ///< Whether those go on from the others, as no marks or outliers do.

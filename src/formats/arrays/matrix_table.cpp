@@ -200,15 +200,14 @@ void take_numbers(const Row& header, Array& array) {
   if (!header.headings().empty()) array.lists.push_back({"", header.headings(), true});
 }
 
-/// A row above the values is a list of names if most of the columns have a cell in it.
-void take_names(const Row& row, const std::vector<std::string>& filled, Array& array) {
+/// A row above the values is a list of names if most of the columns have a cell in it. Returns
+/// whether it is.
+bool take_names(const Row& row, const std::vector<std::string>& filled, Array& array) {
   const auto width = static_cast<std::size_t>(array.view.shape[1]);
   std::vector<std::string> cells = filled.size() == width ? filled : row.headings();
-  if (cells.size() == width && 2 * filled.size() > width) {
-    array.lists.push_back({.names = std::move(cells)});
-  } else {
-    array.title += row.joined();
-  }
+  const bool is_list = cells.size() == width && 2 * filled.size() > width;
+  is_list ? array.lists.push_back({.names = std::move(cells)}) : void(array.title += row.joined());
+  return is_list;
 }
 
 /// BIOPAC follows "12 channels" with a line for each one's name, and one for its unit. Returns how
@@ -236,10 +235,13 @@ bool is_statement(const Row& row, const std::vector<std::string>& headings) {
 
 /// Takes the last title that tells each column from the others, as units do not, and the unit.
 Array headed(Array array, const Body& body) {
+  constexpr std::size_t most_skipped = 8;
+  const std::size_t first_line = body.table[body.first_row].line;
   for (const Row row : body.table.rows(body.first_row)) {
     const bool is_struck_out = row.is_remark() && names_in(row) == 1 && row[0].size() > 1 &&
                                parse_number(trimmed(row[0].substr(1)));
     if (row.is_remark() && !is_struck_out) array.title += row.joined();
+    array.gaps.text_under_header |= row.is_remark() && row.line < first_line + most_skipped;
   }
   for (std::size_t i = 0; i < body.first_row; ++i) {
     i += take_channels(body, i, array);
@@ -253,7 +255,7 @@ Array headed(Array array, const Body& body) {
       array.title += title.joined();
       continue;
     }
-    take_names(title, headings, array);
+    array.gaps.text_under_header |= take_names(title, headings, array) && i + 1 < body.first_row;
     if (std::ssize(headings) != array.view.shape[1]) {
       // Some columns may be empty, or have no heading.
       const auto has_unit = [](const std::string& text) { return !unit_in_brackets(text).empty(); };

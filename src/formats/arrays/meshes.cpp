@@ -71,6 +71,10 @@ ArrayView broadcast(ArrayView view, const std::vector<int>& axes, const Shape& s
   return view;
 }
 
+bool are_whole(const Places& numbers) {
+  return std::ranges::all_of(numbers, [](double number) { return number == std::floor(number); });
+}
+
 std::optional<std::size_t> first_uneven(const Places& places) {
   const double gaps = std::max(static_cast<double>(places.size()) - 1, 1.0);
   for (std::size_t i = 0; i < places.size(); ++i) {

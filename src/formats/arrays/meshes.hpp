@@ -12,6 +12,8 @@ namespace adhex::formats {
 /// own. They repeat along the other axes, and along those on which it has only one.
 ArrayView broadcast(ArrayView view, const std::vector<int>& axes, const Shape& shape);
 
+bool are_whole(const std::vector<double>& numbers);
+
 /// Whether each is as far from the one before, to a hundredth of that. If not, the first that is
 /// out of place.
 std::optional<std::size_t> first_uneven(const std::vector<double>& places);

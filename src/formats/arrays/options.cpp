@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/table_kinds.hpp"
+#include "formats/inputs/sample_values.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -109,11 +110,28 @@ Array without_first_rows(Array array, double rows) {
   return array;
 }
 
+/// Rows of text are passed over unasked, and the job may or may not have counted them. It has not
+/// if just that many rows of numbers stand apart from the others.
+Array skipped(const Array& array, double rows) {
+  Array rest = without_first_rows(array, rows);
+  if (rows == 0 || !array.gaps.text_under_header) return rest;
+  if (array.electrodes || starts_with_settings(rest, nullptr) ||
+      !starts_with_settings(without_first_rows(array, rows - 1), nullptr)) {
+    bad_input(
+        "skip = {} may or may not count the rows of text under its header, which are passed over "
+        "anyway. Give skip = 0 if its first row of numbers holds values, or else remove that text",
+        rows);
+  }
+  return rest;
+}
+
 Array with_declared(Array array, const std::string& key, const std::string& value) {
-  if (array.trimmed)
+  if (array.trimmed) {
     array.trimmed = std::make_shared<Array>(with_declared(*array.trimmed, key, value));
+    array.gaps.text_under_header = false;  // That reading has been weighed for both.
+  }
   array.declared[key] = value;
-  return key == "skip" ? without_first_rows(std::move(array), number_in(value, key)) : array;
+  return key == "skip" ? skipped(array, number_in(value, key)) : array;
 }
 
 }  // namespace

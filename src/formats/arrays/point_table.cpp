@@ -272,6 +272,7 @@ Array read_points(const Table& table, const Header& header) {
   Array array = matrix_of(std::move(values), columns.size());
   array.electrodes = true;
   array.gaps.unknown_flags = side.unknown_flags;
+  array.gaps.text_under_header = rows.front().line != table[header.title_rows + 1].line;
   array.title = title_of(table, header, columns, side, rows);
   for (const auto& [role, column] : columns) {
     array.unit_changes.push_back(column.to_mm_or_ms);

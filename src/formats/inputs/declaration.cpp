@@ -19,6 +19,7 @@
 #include "formats/inputs/name_matches.hpp"
 #include "formats/inputs/recording_header.hpp"
 #include "formats/inputs/sample_values.hpp"
+#include "formats/inputs/side_values.hpp"
 #include "formats/text.hpp"
 
 namespace adhex::formats {
@@ -36,7 +37,8 @@ std::vector<NameList> all_names(const Array& array) {
   return lists;
 }
 
-/// Weighs what one input's file says against the job's keys for it.
+/// Weighs what one input's file says against the job's keys for it. A key counts as used once it
+/// has been taken, and close() refuses all others.
 class Hearing {
  public:
   Hearing(const Array& array, const FieldSpec& spec) : array_(array), spec_(spec) {
@@ -84,7 +86,7 @@ class Hearing {
     const auto suits = [&](const std::string& one) {
       return !one.empty() && find_unit_change(one, wanted);
     };
-    const std::string given = declared(key);
+    const std::string given = take(key);
     if (given.empty() && suits(array_.given_unit)) return array_.given_unit;
     if (!given.empty()) unit_change(given, wanted);
     Words units(suits(own) ? 1 : 0, own);
@@ -110,7 +112,9 @@ class Hearing {
   }
 
   /// An axis of times holds against a stated rate, which may be from before it was resampled.
-  void rate(std::optional<double> interval, bool has_clock, const char* interval_key) {
+  /// `stride` is the step of one that may count samples instead. Returns whether a rate was given.
+  bool rate(std::optional<double> interval, bool has_clock, double stride,
+            const char* interval_key) {
     const auto refuse = [&](double apart, const std::string& text) {
       bad_input(
           "by its sampling rate of {:.6g} Hz its values are {:.6g} ms apart; give that as {}, or "
@@ -119,14 +123,15 @@ class Hearing {
     };
     const auto agrees = [&](double apart) { return is_the_interval(apart, interval.value_or(0)); };
     if (const double rate = number("rate", 0); rate > 0 && !agrees(1000 / rate))
-      refuse(1000 / rate, "rate = " + declared("rate"));
+      refuse(1000 / rate, "rate = " + take("rate"));
     auto all = said_;
     all.insert(hints_.begin(), hints_.end());
     std::erase_if(all, [](const auto& one) { return one.second.intervals.empty(); });
     const auto is_sure = [](const auto& one) { return one.second.kind == Statement::sampling; };
     const auto sure = std::ranges::count_if(all, is_sure);
-    std::erase_if(all, [&](const auto& one) {
-      return !interval || has_clock || std::ranges::any_of(one.second.intervals, agrees);
+    const auto holds = [&](double apart) { return agrees(apart) || agrees(stride * apart); };
+    const auto held = std::erase_if(all, [&](const auto& one) {
+      return !interval || has_clock || std::ranges::any_of(one.second.intervals, holds);
     });
     const bool is_confirmed = std::ranges::count_if(all, is_sure) < sure;
     for (const auto& one : all) {
@@ -134,11 +139,12 @@ class Hearing {
       add_unknown(one.first);
     }
     need("rate", interval ? fmt::format("{:.6g}", 1000 / *interval) : "...");
+    return held > 0 || !take("rate").empty();
   }
 
   /// Whether x and y are to be negated. Only the job knows whether the grid lies in LPS too.
   bool is_turned() {
-    const std::string given = declared("frame");
+    const std::string given = take("frame");
     bool is_lps = hints_.contains("frame = LPS");
     for (const auto& [line, statement] : said_) {
       if (statement.kind != Statement::frame) continue;
@@ -165,15 +171,26 @@ class Hearing {
     return [=](double value) { return gain * value + offset; };
   }
 
-  void need(const char* key, const std::string& by_default) {
-    if (declared(key).empty()) missing_[key] = by_default;
+  /// Empty if the job does not give it.
+  std::string take(const char* key) {
+    taken_.insert(key);
+    return array_.declared.contains(key) ? array_.declared.at(key) : "";
   }
+  /// The job must give that key if anything is not understood.
+  void need(const char* key, const std::string& by_default) {
+    if (!array_.declared.contains(key)) missing_[key] = by_default;
+  }
+  void waive(const char* key) { missing_.erase(key); }
 
-  /// `others` are the keys that it may have beside those.
-  void close(const Words& others) {
+  void close() {
     for (const auto& [key, value] : array_.declared) {
-      if (std::ranges::count(others, key) == 0) bad_input("the key {} has no meaning for it", key);
+      // These say that positions stay as they are, which holds for an input without any too.
+      const bool is_idle = key == "frame" ? value != "LPS" : key == "unit" && value == "mm";
+      if (!taken_.contains(key) && !is_idle) bad_input("the key {} has no meaning for it", key);
     }
+    refuse_unknown();
+  }
+  void refuse_unknown() {
     if (unknown_.empty() || missing_.empty()) return;
     refuse(
         fmt::format("it has {}, which adhex does not understand, and which may change its "
@@ -215,11 +232,8 @@ class Hearing {
     return spec_.array()->starts_with('<') || spec_.array()->find('.') == std::string::npos;
   }
   std::string source() const { return without_declaration(*spec_.array()); }
-  std::string declared(const char* key) const {
-    return array_.declared.contains(key) ? array_.declared.at(key) : "";
-  }
-  double number(const char* key, double otherwise) const {
-    return parse_number(declared(key)).value_or(otherwise);
+  double number(const char* key, double otherwise) {
+    return parse_number(take(key)).value_or(otherwise);
   }
 
   const Array& array_;
@@ -229,6 +243,7 @@ class Hearing {
   Words name_;                              ///< The parts of those two.
   Words unknown_;                           ///< The first things that are not understood.
   Options missing_;                         ///< The keys that the job lacks, with their defaults.
+  std::set<std::string> taken_;
 };
 
 /// Its own, or the one that all its names have, as in "V1_uV".
@@ -256,38 +271,81 @@ void hear_coordinate(Hearing& hearing, const Axis& side) {
     hearing.hear(side.name + " = " + (is_constant(all) ? all.names.front() : "..."));
 }
 
-/// Returns its unit.
-std::string hear_waveforms(Hearing& hearing, const Array& array, const Use& use,
+/// Applies the frame, and the unit if `has_unit`, to the coordinates x, y and z that it has.
+/// Negating only one of x and y would mirror it.
+void place_coordinates(Hearing& hearing, Description& description, bool has_unit) {
+  std::vector<Axis*> lines;
+  for (auto* axes : {&description.axes, &description.scalars}) {
+    for (Axis& axis : *axes) {
+      lines.push_back(&axis);
+      for (Axis& side : axis.beside) lines.push_back(&side);
+    }
+  }
+  std::erase_if(lines,
+                [](Axis* one) { return !spatial_axis(one->name) || one->coordinates.empty(); });
+  std::map<int, std::string> units;
+  for (const Axis* line : lines) units[*spatial_axis(line->name)] = line->unit;
+  for (const Mesh& mesh : description.meshes) {
+    if (const auto slot = spatial_axis(mesh.name)) units[*slot] = mesh.values->description.unit;
+  }
+  if (units.empty()) return;
+  const std::string unit = has_unit ? hearing.unit("unit", "mm", units.begin()->second) : "";
+  const bool is_turned = hearing.is_turned();
+  if (is_turned && !(units.contains(0) && units.contains(1)))
+    bad_input("it needs the coordinates x and y to be turned from LPS");
+  const auto negated = [](double place) { return 0 - place; };
+  // One coordinate's own unit says nothing of another's.
+  const bool fills_units =
+      has_unit && (units.begin()->second.empty() || !hearing.take("unit").empty());
+  for (Axis* line : lines) {
+    if (line->unit.empty() && fills_units) line->unit = unit;
+    if (is_turned && spatial_axis(line->name) != 2)
+      std::ranges::transform(line->coordinates, line->coordinates.begin(), negated);
+  }
+  for (Mesh& mesh : description.meshes) {
+    const auto slot = spatial_axis(mesh.name);
+    Array places = is_turned && slot && slot != 2 ? converted(*mesh.values, negated) : *mesh.values;
+    if (slot && places.description.unit.empty() && fills_units) places.description.unit = unit;
+    mesh.values = std::make_shared<Array>(std::move(places));
+  }
+}
+
+/// Returns its unit. Whole numbers with no stated unit count the samples if a rate is given.
+std::string hear_waveforms(Hearing& hearing, Array& array, const Use& use,
                            std::optional<double> interval) {
   for (const Axis& scalar : array.description.scalars) hear_coordinate(hearing, scalar);
   for (const Axis& axis : array.description.axes) {
     for (const Axis& side : axis.beside) hear_coordinate(hearing, side);
   }
-  const auto is_clock = [](const Axis& axis) {
-    const std::vector<double>& times = axis.coordinates;
-    return is_time_axis(axis.name) && times.size() > 1 &&
-           !(axis.unit.empty() && counts_from(times.front(), times));
-  };
-  hearing.rate(interval, std::ranges::any_of(array.description.axes, is_clock),
-               use.kind == Use::wavelet ? "wavelet_interval" : "time.trace_interval");
+  const auto clock = std::ranges::find_if(array.description.axes, [](const Axis& axis) {
+    return is_time_axis(axis.name) && axis.coordinates.size() > 1;
+  });
+  const bool has_times = clock != array.description.axes.end();
+  const bool may_count = has_times && may_count_samples(*clock);
+  const double stride = may_count ? clock->coordinates[1] - clock->coordinates[0] : 1;
+  const char* key = use.kind == Use::wavelet ? "wavelet_interval" : "time.trace_interval";
+  if (hearing.rate(interval, has_times && !may_count, stride, key) && may_count && stride == 1)
+    clock->unit.clear();
   hearing.add_unknown_if([](const Statement& statement) {
     return std::ranges::any_of(statement.words,
                                [](auto& unit) { return find_unit_change(unit, "ms").has_value(); });
   });
   hearing.need("gain", "1");
-  return use.unit == "mV" ? hearing.unit("unit", "mV", own_unit(array)) : array.description.unit;
-}
-
-const Words& keys_of_waveforms() {
-  static const Words keys{"rate", "unit", "gain", "offset", "skip", "order"};
-  return keys;
+  if (use.kind == Use::wavelet) return array.description.unit;
+  hearing.take("order");  // rows_of_receivers() obeys it.
+  if (use.unit == "mV") return hearing.unit("unit", "mV", own_unit(array));
+  const std::string given = hearing.take("unit");  // A note says that nothing is converted.
+  return given.empty() ? array.description.unit : given;
 }
 
 Array waveforms_as_declared(Array array, const FieldSpec& spec, const Use& use,
                             std::optional<double> interval) {
   Hearing hearing(array, spec);
   const std::string unit = hear_waveforms(hearing, array, use, interval);
-  if (!array.declared.contains("skip") && starts_with_settings(array, hearing.scale())) {
+  place_coordinates(hearing, array.description, false);
+  hearing.waive("frame");
+  const auto scale = hearing.scale();
+  if (hearing.take("skip").empty() && starts_with_settings(array, scale)) {
     hearing.need("skip", "0");
     hearing.refuse(
         "its first rows stand apart from the others; skip them if they hold counts or settings");
@@ -296,19 +354,25 @@ Array waveforms_as_declared(Array array, const FieldSpec& spec, const Use& use,
       !array.declared.contains("unit") && !array.declared.contains("gain")) {
     if (const auto finding = unlike_millivolts(array)) hearing.add_finding(*finding);
   }
-  hearing.close(keys_of_waveforms());
-  if (const auto scale = hearing.scale()) array = converted(std::move(array), scale);
+  hearing.close();
+  if (scale) array = converted(std::move(array), scale);
   array.description.unit = unit;
   return array;
 }
 
-Array map_as_declared(Array array, const FieldSpec& spec) {
+Array map_as_declared(Array array, const FieldSpec& spec, const Use& use) {
   Hearing hearing(array, spec);
   const std::string unit = hearing.unit("time_unit", "ms", array.description.unit);
   if (unit.empty()) hearing.doubt_frames();
   hearing.need("gain", "1");
-  hearing.close({"time_unit", "gain", "offset", "level", "unit", "frame"});
-  if (const auto scale = hearing.scale()) {
+  place_coordinates(hearing, array.description, true);
+  if (!is_scattered(array)) {
+    for (const char* key : {"unit", "frame"}) hearing.waive(key);
+  }
+  if (use.later) hearing.take("level");  // read_for() has weighed it.
+  const auto scale = hearing.scale();
+  hearing.close();
+  if (scale) {
     array = converted(std::move(array),
                       [scale](double time) { return is_missing_time(time) ? NAN : scale(time); });
   }
@@ -317,11 +381,16 @@ Array map_as_declared(Array array, const FieldSpec& spec) {
 }
 
 /// A column whose heading has a unit is in mm or ms already.
-Array points_as_declared(Array array, const FieldSpec& spec, bool has_times) {
+Array points_as_declared(Array array, const FieldSpec& spec, const Use& use) {
+  const bool has_times = use.kind == Use::times;
   array = *in_order_of_axes(std::make_shared<Array>(std::move(array)));
   Hearing hearing(array, spec);
   Words own = array.column_units;
-  own.resize(4, array.description.unit);
+  // One unit for positions and times belongs to those that it suits.
+  const std::string& common = array.description.unit;
+  const bool is_of_times = has_times && !common.empty() && find_unit_change(common, "ms");
+  own.resize(std::max<std::size_t>(own.size(), 3), is_of_times ? "" : common);
+  own.resize(4, is_of_times || !find_unit_change(common, "mm") ? common : "");
   std::array<UnitChange, 4> changes{};
   const auto hear = [&](const char* key, const char* wanted, std::size_t first, std::size_t end) {
     const auto known = std::find_if(&own[first], &own[end - 1], [](auto& u) { return !u.empty(); });
@@ -334,9 +403,12 @@ Array points_as_declared(Array array, const FieldSpec& spec, bool has_times) {
   hear("unit", "mm", 0, 3);
   if (has_times && hear("time_unit", "ms", 3, 4).empty()) hearing.doubt_frames();
   const double sign = hearing.is_turned() ? -1 : 1;
-  hearing.close({"unit", "time_unit", "frame", "gain", "offset", "level", "skip"});
-  const auto scale = hearing.scale();
-  if (scale && !has_times) bad_input("a gain or an offset is for times, and not for positions");
+  const auto scale = has_times ? hearing.scale() : nullptr;
+  hearing.take("skip");  // with_options() has obeyed it.
+  if (use.later) hearing.take("level");
+  // Receivers may share a table of times, and its description.
+  if (array.view.shape[1] > 3 || !array.later.empty()) hearing.take("time_unit");
+  hearing.close();
   const auto is_none = [](const UnitChange& change) { return change(1) == 1; };
   array.description.unit.clear();
   if (sign > 0 && !scale && std::ranges::all_of(changes, is_none)) return array;
@@ -364,7 +436,9 @@ Array points_as_declared(Array array, const FieldSpec& spec, bool has_times) {
 bool lists_times(const Array& array, const FieldSpec& spec, const GridSpec& grid) {
   const Shape& shape = (array.trimmed ? *array.trimmed : array).view.shape;
   if (array.electrodes) return true;
-  if (shape.size() != 2 || shape[1] < 4 || shape[1] > 5 || !array.description.unit.empty())
+  const auto is_place = [](const Axis& axis) { return spatial_axis(axis.name).has_value(); };
+  if (shape.size() != 2 || shape[1] < 4 || shape[1] > 5 || array.affine || is_scattered(array) ||
+      std::ranges::any_of(array.description.axes, is_place))
     return false;
   Shape cells = grid.shape ? Shape(grid.shape->begin(), grid.shape->end()) : Shape();
   std::erase(cells, 1);
@@ -429,15 +503,15 @@ Array as_declared(Array array, const FieldSpec& spec, const Use& use,
     return waveforms_as_declared(std::move(array), spec, use, interval);
   const Shape& shape = (array.trimmed ? *array.trimmed : array).view.shape;
   if (use.kind == Use::positions && shape.size() == 2 && shape[1] >= 3)
-    return points_as_declared(std::move(array), spec, false);
+    return points_as_declared(std::move(array), spec, use);
   if (use.kind == Use::times && lists_times(array, spec, grid))
-    return shape[1] > 3 ? points_as_declared(std::move(array), spec, true) : array;
-  if (use.kind == Use::times) return map_as_declared(std::move(array), spec);
+    return shape[1] > 3 ? points_as_declared(std::move(array), spec, use) : array;
+  if (use.kind == Use::times) return map_as_declared(std::move(array), spec, use);
   if (!array.declared.empty()) bad_input("only a recording or a table of points is described");
   return array;
 }
 
-void weigh_trace_names(const Array& array, const ListedReceivers& receivers, const FieldSpec& spec,
+void weigh_trace_names(Array array, const ListedReceivers& receivers, const FieldSpec& spec,
                        const JobFile& file) {
   const Use use = use_of(spec, file);
   std::set<std::string> known;
@@ -480,7 +554,7 @@ void weigh_trace_names(const Array& array, const ListedReceivers& receivers, con
     if (is_title || may_be_volts || !further_words(list, known).empty())
       hearing.add_unknown(fmt::to_string(fmt::join(names, ", ")));
   }
-  hearing.close(keys_of_waveforms());
+  hearing.refuse_unknown();
 }
 
 }  // namespace adhex::formats

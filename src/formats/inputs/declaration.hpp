@@ -14,7 +14,7 @@ Array as_declared(Array array, const FieldSpec& spec, const Use& use,
                   std::optional<double> interval, const GridSpec& grid);
 
 /// The same rule for what all the traces' names add to the receivers', and for a header's rows.
-void weigh_trace_names(const Array& array, const ListedReceivers& receivers, const FieldSpec& spec,
+void weigh_trace_names(Array array, const ListedReceivers& receivers, const FieldSpec& spec,
                        const JobFile& file);
 
 /// The unit of a recording's values, as far as it is known. Empty if nothing gives one.

@@ -39,8 +39,7 @@ std::optional<Axis> clock_beside_rows(const Array& array) {
   const std::vector<Axis>& axes = array.description.axes;
   if (axes.size() != 2 || !axes[0].name.empty() || axes[0].beside.size() != 1) return {};
   Axis clock = with_numbers_from_labels(axes[0].beside.front());
-  const auto is_whole = [](double time) { return time == std::floor(time); };
-  if (!clock.name.empty() || std::ranges::all_of(clock.coordinates, is_whole)) return {};
+  if (!clock.name.empty() || are_whole(clock.coordinates)) return {};
   clock.name = "time";
   return clock;
 }
@@ -103,7 +102,12 @@ void settle_clock(Array& array, std::optional<double> interval) {
     if (!is_clock || !axis.unit.empty() || times.size() < 2) continue;
     const bool seconds = interval && is_the_interval(1000 * (times[1] - times[0]), *interval);
     axis.unit = seconds ? "s" : "ms";
+    axis.is_unit_assumed = true;
   }
+}
+
+bool may_count_samples(const Axis& clock) {
+  return (clock.unit.empty() || clock.is_unit_assumed) && are_whole(clock.coordinates);
 }
 
 void weigh_sample_numbers(const Array& rows, const TimeSpec& time, const Reporter& reporter) {

@@ -16,8 +16,11 @@ inline bool is_the_interval(double stated, double interval) {
 Array with_clock_as_axis(Array array, std::optional<double> interval);
 
 /// Times with no unit are in ms, or in s if that makes them `interval` ms apart. So 0, 1, 2, ...
-/// is a clock of 1 kHz, and no count of samples. Fractions that label the rows are such times.
+/// is a clock of 1 kHz, unless a rate is given. Fractions that label the rows are such times.
 void settle_clock(Array& array, std::optional<double> interval);
+
+/// Whether it has whole numbers, and no unit but an assumed one.
+bool may_count_samples(const Axis& clock);
 
 /// Doubts numbers of samples that are not 0, 1, 2, ..., as pandas leaves them when it drops rows.
 /// `rows` has time as its last axis.

@@ -107,7 +107,7 @@ void ArrayShelf::settle(const Grid& grid) {
   for (const FieldSpec& spec : fields_) {
     const Array& given = *open(spec);
     if (given.description.axes.empty() && given.headings.empty() && given.title.empty() &&
-        given.declared.empty())
+        given.declared.empty() && given.description.unit.empty())
       continue;
     const Use use = use_of(spec, file_);
     try {

@@ -44,8 +44,7 @@ struct Side {
   bool counts() const {
     if (line == nullptr || !unit().empty() || is_text()) return false;
     const Numbers& numbers = line->coordinates;
-    return std::ranges::all_of(numbers, [](double one) { return one == std::floor(one); }) &&
-           numbers.front() <= numbers.back() && !first_uneven(numbers);
+    return are_whole(numbers) && numbers.front() <= numbers.back() && !first_uneven(numbers);
   }
   std::string cell(double value) const {
     if (is_text()) return line->labels[static_cast<std::size_t>(value)];
@@ -343,13 +342,18 @@ void refuse_side_weights(const Array& array, std::string_view advice) {
   }
 }
 
-std::optional<Array> map_as_points(const Array& map, const GridSpec& grid) {
+bool is_scattered(const Array& map) {
   const std::vector<Side> sides = sides_of(map);
   const auto places = places_among(sides);
-  if (std::ranges::none_of(places, is_off_grid)) return std::nullopt;
   for (std::size_t axis = 0; axis < map.view.shape.size(); ++axis) {
-    if (map.view.shape[axis] > 1 && !is_spanned(places, axis)) return std::nullopt;
+    if (map.view.shape[axis] > 1 && !is_spanned(places, axis)) return false;
   }
+  return std::ranges::any_of(places, is_off_grid);
+}
+
+Array map_as_points(const Array& map, const GridSpec& grid) {
+  const std::vector<Side> sides = sides_of(map);
+  const auto places = places_among(sides);
   const Numbers times = all_values(map);
   if (std::ranges::count_if(times, std::not_fn(is_missing_time)) > most_electrodes) {
     bad_input("its coordinates are no grid's, and as points it is past the limit of {}",

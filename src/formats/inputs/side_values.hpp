@@ -23,9 +23,11 @@ void refuse_flagged(const Array& array);
 /// where they belong.
 void refuse_side_weights(const Array& array, std::string_view advice);
 
-/// A map's times as rows of x, y, z, time and perhaps weight, if its coordinates are no grid's.
-/// The times must be in ms.
-std::optional<Array> map_as_points(const Array& map, const GridSpec& grid);
+/// Whether each of its values has a place, by coordinates that are no grid's.
+bool is_scattered(const Array& map);
+
+/// Such a map's times, which must be in ms, as rows of x, y, z, time and perhaps weight.
+Array map_as_points(const Array& map, const GridSpec& grid);
 
 /// Refuses a field with coordinates that would be passed over if it were laid on the grid.
 void refuse_unused_places(const Array& field, int components, const GridSpec& grid);

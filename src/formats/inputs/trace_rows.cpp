@@ -13,6 +13,7 @@
 #include "formats/arrays/columns.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/flags.hpp"
+#include "formats/arrays/meshes.hpp"
 #include "formats/arrays/statements.hpp"
 #include "formats/inputs/name_matches.hpp"
 #include "formats/inputs/receiver_order.hpp"
@@ -21,10 +22,6 @@
 
 namespace adhex::formats {
 namespace {
-
-bool are_whole(const std::vector<double>& numbers) {
-  return std::ranges::all_of(numbers, [](double number) { return number == std::floor(number); });
-}
 
 /// Flags, weights and times describe a receiver, and do not name it.
 bool may_name(const std::string& heading) {

@@ -142,7 +142,7 @@ void weigh_square(const Array& array, const Reporter& reporter) {
 /// values.
 void weigh_labels(const Array& array, const std::string& wanted, const Reporter& reporter) {
   if (wanted.empty() || !array.description.unit.empty()) return;
-  if (array.declared.contains("unit") || array.declared.contains("time_unit")) return;
+  if (array.declared.contains(wanted == "ms" ? "time_unit" : "unit")) return;
   const bool is_column = array.view.shape.size() == 1;
   for (const Axis& scalar : array.description.scalars) {
     if (scalar.labels.empty()) continue;
@@ -205,15 +205,16 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
       {"fibres", Use::fibres},       {"observed", Use::times},      {"electrodes", Use::times},
       {"receivers", Use::positions}, {"positions", Use::positions}, {"site_region", Use::mask}};
   if (spec.key.starts_with("signals.lead_fields")) return {Use::parameter, "kOhm"};
+  const auto is_it = [&](const std::optional<FieldSpec>& one) {
+    return one && one->key == spec.key && one->value == spec.value;
+  };
   for (const BeatSpec& beat : file.beats) {
     if (beat.observed_traces && beat.observed_traces->key == spec.key)
       return {.kind = Use::recording,
               .unit = model::find_equation(file.model)->info().is_in_millivolts() ? "mV" : "",
               .interval = file.time.trace_interval};
-    if (beat.observed && beat.observed->key == spec.key && beat.weights)
-      return {.kind = Use::times, .weighted = true};
-    if (beat.has_recorded_repolarisation() &&
-        beat.repolarisation.value().field.value().key == spec.key)
+    if (is_it(beat.observed)) return {.kind = Use::times, .weighted = beat.weights.has_value()};
+    if (beat.has_recorded_repolarisation() && is_it(beat.repolarisation.value().field))
       return {
           .kind = Use::times,
           .weighted = beat.weights.has_value(),
@@ -238,6 +239,10 @@ Use use_of(const FieldSpec& spec, const JobFile& file) {
   const std::string name = spec.key == "fit.continue_from"
                                ? std::filesystem::path(*spec.array()).stem().string()
                                : spec.key.substr(spec.key.rfind('.') + 1);
+  // Only its place still counts, so the weights and the threshold that it needed may be gone.
+  if (name.starts_with("observed") && std::ranges::any_of(file.grid.replaced, is_it))
+    return {
+        .kind = Use::times, .weighted = true, .later = LaterTimes::durations, .is_replaced = true};
   const bool of_model = !spec.key.starts_with("beat") && !spec.key.starts_with("grid.");
   for (const model::ParameterInfo& info : model::find_equation(file.model)->info().parameters) {
     if (of_model && info.name == name) {
@@ -258,7 +263,7 @@ ArrayPtr read_for(const FieldSpec& spec, Array array, const JobFile& file, const
     if (!reading.points) bad_input("{}", reading.fault);
     array = *reading.points;
     weigh_level(reading.at_other_level, array, file, reporter);
-  } else if (use.later) {
+  } else if (use.later && !use.is_replaced) {
     // A result's "repolarisation_20" is that of a beat.
     weigh_level(array.description.in_grid_order ? "" : use.other_level, array, file, reporter);
     for (const Axis& scalar : array.description.scalars) {
@@ -276,9 +281,9 @@ ArrayPtr read_for(const FieldSpec& spec, Array array, const JobFile& file, const
   array = as_declared(std::move(array), spec, use, interval, grid);
   if (use.kind == Use::times) {
     array = as_times(std::move(array));
-    if (auto points = map_as_points(array, grid)) {
+    if (is_scattered(array)) {
       reporter.note("its coordinates are no grid's, so its values are read as electrodes");
-      return std::make_shared<Array>(*std::move(points));
+      return std::make_shared<Array>(map_as_points(array, grid));
     }
     if (!use.weighted) refuse_side_weights(array, "give it as the beat's weights");
   } else if (use.kind == Use::recording) {

@@ -31,6 +31,7 @@ struct Use {
   bool is_absolute = false;         ///< Whether it is signals whose size no gain makes up for.
   std::optional<LaterTimes> later;  ///< Set for times that are not those of activation.
   std::string other_level;          ///< For those, other_level_in() their file's name.
+  bool is_replaced = false;         ///< Whether it is a map of times that the job no longer has.
 
   bool is_field() const { return kind <= factors; }
   bool is_recorded() const { return kind == times || kind == recording; }

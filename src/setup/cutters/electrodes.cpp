@@ -160,16 +160,6 @@ void refuse_row_numbers(const Values& values, std::size_t width) {
   }
 }
 
-void refuse_unsure_columns(const Array& table, const Values& values, std::size_t width) {
-  if (const std::string& unit = table.description.unit; !unit.empty()) {
-    const auto change = find_unit_change(unit, "ms");
-    if (!change || (*change)(1) != 1) {
-      bad_input("it has the one unit {} for positions and times; give each column a heading", unit);
-    }
-  }
-  if (width == 5) refuse_row_numbers(values, width);
-}
-
 std::vector<Recording> recordings(const ArrayPtr& listed) {
   const ArrayPtr& table = listed->trimmed ? listed->trimmed : listed;
   const Shape& shape = table->view.shape;
@@ -188,7 +178,7 @@ std::vector<Recording> recordings(const ArrayPtr& listed) {
   const Box cells{{}, {static_cast<int>(shape[0]), static_cast<int>(shape[1]), 1}};
   Values values(cells.size());
   if (const auto volume = Volume::of(table, cells.hi, 1)) volume->read(cells, cells, values.data());
-  if (!table->electrodes) refuse_unsure_columns(*listed, values, shape[1]);
+  if (!table->electrodes && shape[1] == 5) refuse_row_numbers(values, shape[1]);
   std::vector<Recording> found;
   for (std::int32_t i = 0; i < shape[0]; ++i) {
     const double* row = &values[i * shape[1]];

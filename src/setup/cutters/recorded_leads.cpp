@@ -5,9 +5,12 @@
 #include <algorithm>
 #include <map>
 #include <regex>
+#include <sstream>
 
+#include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/spellings.hpp"
+#include "formats/arrays/statements.hpp"
 #include "formats/blame.hpp"
 #include "formats/inputs/name_matches.hpp"
 #include "formats/inputs/named_axes.hpp"
@@ -38,6 +41,20 @@ Words known_leads_in(const Array& table, const LeadPlaces& leads) {
   return {};
 }
 
+bool counts_samples(const Axis& clock) {
+  return may_count_samples(clock) && counts_from(clock.coordinates.front(), clock.coordinates);
+}
+
+/// In ms, by the first line of its title that surely gives its sampling.
+std::optional<double> stated_interval(const Array& table) {
+  std::istringstream title(table.title);
+  for (std::string line; std::getline(title, line);) {
+    const Statement statement = read_statement(line);
+    if (statement.kind == Statement::sampling) return statement.intervals.front();
+  }
+  return std::nullopt;
+}
+
 /// In ms. Nothing if it has no clock, or one that only counts the samples.
 std::optional<double> interval_of_clock(const Array& table) {
   if (!has_time_axis(table)) return std::nullopt;
@@ -60,6 +77,9 @@ LeadTable read_lead_table(const std::filesystem::path& path) {
     Array table = with_clock_as_axis(*given, found.interval);
     if (const auto step = interval_of_clock(table); step && *step < shortest_interval)
       table = with_clock_as_axis(*given, 1000 * *step);
+    if (!found.interval &&
+        (!has_time_axis(table) || counts_samples(table.description.axes.front())))
+      found.interval = stated_interval(table);
     if (!found.interval) found.interval = interval_of_clock(table);
     if (has_time_axis(table)) {
       std::vector<double>& times = table.description.axes.front().coordinates;
