@@ -5,7 +5,6 @@
 #include "archive/catalogue.hpp"
 #include "archive/entry.hpp"
 #include "control/source.hpp"
-#include "control/stored.hpp"
 #include "os/archives.hpp"
 #include "protocol/upgrade.hpp"
 
@@ -38,7 +37,6 @@ Likeness likeness_of(const Job& stored, const Submission& submission) {
   try {
     const jobs::Layout layout = layout_of(stored);
     const Job alike = layout == layout_of(given) ? given : submission.job_cut_as(layout);
-    if (control::checksum_of(stored) == control::checksum_of(alike)) return Likeness::same;
     if (alike.problem.dt == layout.dt) return control::compare_sources(stored, alike);
     // Either the user has taken the step out of the file, or the releases choose others.
     return std::min(Likeness::unsure,

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/codec.hpp"
+#include "control/stored.hpp"
 #include "model/leads.hpp"
-#include "model/registry.hpp"
 
 namespace adhex::control {
 namespace {
@@ -77,25 +77,22 @@ class Comparison {
     if (earlier_.kind != later_.kind) return Likeness::different;
     if (!before_.keys.is_object() || !now_.keys.is_object())
       return has_same_values() && has_same_task() ? Likeness::unsure : Likeness::different;
-    if (has_same_files() || has_same_values_in_other_files()) {
-      const bool one_model = model::is_built_in(earlier_.problem.model) ||
-                             earlier_.problem.model_version == later_.problem.model_version;
-      return one_model ? Likeness::same : Likeness::unsure;
-    }
+    if (has_same_files() || has_same_values_in_other_files()) return Likeness::same;
     return before_.outline() == now_.outline() && before_.is_hashed_in(now_, true)
                ? Likeness::unsure
                : Likeness::different;
   }
 
  private:
-  /// The later release may hash more files. The hash of an array in memory leaves out its labels
-  /// and units, so the inputs are compared too. But of the same files, a fit may now leave out
-  /// other points, and take more fields from the one that it continues.
+  /// The later release may hash more files. The hash of an array in memory leaves out its labels,
+  /// units and description, so the values are compared too. But of the same files, a fit may now
+  /// leave out other points, and take more fields from the one that it continues.
   bool has_same_files() const {
-    const bool of_files =
-        std::ranges::none_of(now_.hashes, [](const auto& one) { return is_in_memory(one.first); });
-    return before_.keys == now_.keys && std::ranges::includes(now_.hashes, before_.hashes) &&
-           ((of_files && earlier_.kind == JobKind::fit) || has_same_inputs());
+    if (before_.keys != now_.keys || !std::ranges::includes(now_.hashes, before_.hashes))
+      return false;
+    if (std::ranges::any_of(now_.hashes, [](const auto& one) { return is_in_memory(one.first); }))
+      return has_same_values();
+    return earlier_.kind == JobKind::fit || has_same_inputs();
   }
 
   bool has_same_values_in_other_files() const {
@@ -123,14 +120,17 @@ class Comparison {
         }
         if (beat.repolarisation) parts.push_back(encode(beat.repolarisation->threshold));
       }
-      for (const model::Parameter& parameter : job.problem.parameters) {
-        if (!is_tuned(parameter.name)) parts.push_back(encode(parameter.uniform));
-      }
       if (const std::optional<model::Signals>& signals = job.problem.signals)
         parts.push_back(encode(std::tuple(signals->positions, signals->leads)));
       return checksum(encode(parts).view());
     };
-    return has_same_inputs() && small_arrays(earlier_) == small_arrays(later_);
+    const auto is_kept = [&](const model::Parameter& one) {
+      const auto& now = later_.problem.parameters;
+      const auto found = std::ranges::find(now, one.name, &model::Parameter::name);
+      return found == now.end() || found->uniform == one.uniform || is_tuned(one.name);
+    };
+    return has_same_inputs() && small_arrays(earlier_) == small_arrays(later_) &&
+           std::ranges::all_of(earlier_.problem.parameters, is_kept);
   }
 
   /// What shows of the keys in a job that has recorded none, as releases up to 0.6.0 did if they
@@ -180,9 +180,24 @@ class Comparison {
   Source now_;
 };
 
+/// `later`, with the only pulse that the release of `earlier` had, if it had only one.
+Job with_pulses_of(const Job& earlier, Job later) {
+  constexpr std::uint32_t first_with_both = 6;
+  const model::Problem& problem = earlier.problem;
+  if ((problem.upgraded ? problem.settled_numerics : earlier.numerics) >= first_with_both)
+    return later;
+  for (model::Beat& beat : later.problem.beats) {
+    for (model::Stimulus& stimulus : beat.stimuli) {
+      if (stimulus.smooth) stimulus.smooth->pulse = model::Pulse::leaking;
+    }
+  }
+  return later;
+}
+
 }  // namespace
 
 Likeness compare_sources(const Job& earlier, const Job& later) {
+  if (checksum_of(earlier) == checksum_of(with_pulses_of(earlier, later))) return Likeness::same;
   return Comparison(earlier, later).likeness();
 }
 

@@ -1,6 +1,7 @@
 // Whether two releases were given the same job. They may prepare one file differently, so checksums
 // can't tell. What counts is what the keys say and what the arrays hold: not the job's name, its
-// resources, or how its files are named and described.
+// resources, or how its files are named and described. A plug-in counts by its name, as a built-in
+// model does, since each release needs another build of it.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

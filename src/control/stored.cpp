@@ -54,9 +54,6 @@ Hash checksum_of(Job job) {
   if (model::is_built_in(job.problem.model)) job.problem.model_version.clear();
   for (model::BlockInfo& block : job.problem.blocks) block.stored = 0;
   for (model::Beat& beat : job.problem.beats) {
-    for (model::Stimulus& stimulus : beat.stimuli) {
-      if (stimulus.smooth) stimulus.smooth->pulse = {};
-    }
     if (!beat.recording) continue;
     beat.recording->unreached_offset = 0;
     beat.recording->skips_dead_cells = false;
@@ -117,6 +114,10 @@ Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced,
       setback.removed.insert(id);
   }
   return to_record({}, setback).value;
+}
+
+bool JobRecord::is_known_as(const Job& job) const {
+  return numerics == numerics_version && checksum == checksum_of(job);
 }
 
 bool ForgottenRecord::contains(JobId id) const {

@@ -92,6 +92,8 @@ struct JobRecord {
                checksum, attended, abandoned, pause, keeps_job, archive, archive_news, numerics,
                accepted, lacks_result)
 
+  /// By its checksum, which shows nothing if another release made it.
+  bool is_known_as(const Job& job) const;
   bool has_outcome() const { return summary.state == JobState::done || !outputs.empty(); }
   bool has_result_record() const { return has_outcome() || keeps_job; }
 };

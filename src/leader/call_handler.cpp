@@ -244,14 +244,14 @@ void CallHandler::check_fits(const Job& job) const {
 /// That release may also have made another job of the same file.
 CallHandler::Served CallHandler::repeat(Open& open, const JobRecord& made) {
   const Job& sent = std::get<jobs::Submit>(open.request).job;
-  if (made.checksum == checksum_of(sent)) return take(open, {});
+  if (made.is_known_as(sent)) return take(open, {});
   const auto compare = [this, &open, &sent](const Job& stored) -> jobs::Reply {
     const bool earlier = stored.problem.upgraded || is_outdated(stored);
     if (earlier && layout_of(stored) != layout_of(sent))
       return jobs::Submitted{.earlier = layout_of(stored)};
     return take(open, {},
-                checksum_of(stored) == checksum_of(sent) ||
-                    (earlier && control::compare_sources(stored, sent) == control::Likeness::same));
+                earlier ? control::compare_sources(stored, sent) == control::Likeness::same
+                        : checksum_of(stored) == checksum_of(sent));
   };
   const JobId id = made.summary.id;
   if (context_.specs.awaits(id)) return std::nullopt;
@@ -338,8 +338,7 @@ jobs::Reply CallHandler::take(const Open& open, std::vector<Hash> missing, bool 
     context_.named_inputs.add(call.job);
     queues::FreshBytes& fresh = context_.job_table.fresh_bytes();
     fresh.add(fresh.end_upload(call.job));
-  } else if (!(same_job || record->checksum == checksum_of(call.job)) ||
-             record->summary.queue != queue) {
+  } else if (!(same_job || record->is_known_as(call.job)) || record->summary.queue != queue) {
     bad_input("the key was used for job {}, which is another job or in another queue",
               record->summary.id);
   } else {

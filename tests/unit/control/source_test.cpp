@@ -4,11 +4,19 @@
 
 #include <nlohmann/json.hpp>
 
+#include "control/stored.hpp"
+
 namespace adhex::control {
 namespace {
 
+/// Of two jobs that the releases have prepared differently, so that their checksums differ.
+Likeness likeness(const Job& earlier, Job later) {
+  later.fit.grain = 1;
+  return compare_sources(earlier, later);
+}
+
 bool have_one_source(const Job& earlier, const Job& later) {
-  return compare_sources(earlier, later) == Likeness::same;
+  return likeness(earlier, later) == Likeness::same;
 }
 
 Job with_keys(const std::string& hash, const std::string& folder) {
@@ -102,12 +110,12 @@ TEST(Source, AJobIsKnownByItsValuesAndNotByItsWords) {
   EXPECT_TRUE(have_one_source(stored, fit_of("b.npy", "02", 1)));
   EXPECT_TRUE(have_one_source(
       stored, fit_of("a.csv", "01", 1, R"("name": "x", "resources": {"save_every": 8}, )")));
-  EXPECT_EQ(compare_sources(stored, fit_of("a.csv", "02", 2)), Likeness::different);
-  EXPECT_EQ(compare_sources(stored, fit_of("a.csv", "01", 1, R"("fit": {"iterations": 8}, )")),
+  EXPECT_EQ(likeness(stored, fit_of("a.csv", "02", 2)), Likeness::different);
+  EXPECT_EQ(likeness(stored, fit_of("a.csv", "01", 1, R"("fit": {"iterations": 8}, )")),
             Likeness::different);
   Job moved = fit_of("b.npy", "02", 1);
   moved.problem.beats[0].receivers = std::vector<model::Receiver>(1);
-  EXPECT_EQ(compare_sources(stored, moved), Likeness::different);
+  EXPECT_EQ(likeness(stored, moved), Likeness::different);
 }
 
 TEST(Source, AChangedVelocityIsNoOtherTuning) {
@@ -118,18 +126,48 @@ TEST(Source, AChangedVelocityIsNoOtherTuning) {
         hash);
     return job;
   };
-  EXPECT_EQ(compare_sources(tuned("01", 1), tuned("02", 2)), Likeness::different);
+  EXPECT_EQ(likeness(tuned("01", 1), tuned("02", 2)), Likeness::different);
 }
 
 TEST(Source, TheSameArraysWithOtherValuesOrNoKeysLeaveItUnsure) {
   Job stored = fit_of("a.csv", "01", 1);
-  EXPECT_EQ(compare_sources(stored, fit_of("a.csv:gain=2", "01", 2)), Likeness::unsure);
+  EXPECT_EQ(likeness(stored, fit_of("a.csv:gain=2", "01", 2)), Likeness::unsure);
   stored.provenance.keys.clear();
   Job sent = fit_of("a.csv", "01", 1);
-  EXPECT_EQ(compare_sources(stored, sent), Likeness::unsure);
-  EXPECT_EQ(compare_sources(stored, fit_of("a.csv", "02", 2)), Likeness::different);
+  EXPECT_EQ(likeness(stored, sent), Likeness::unsure);
+  EXPECT_EQ(likeness(stored, fit_of("a.csv", "02", 2)), Likeness::different);
   ++sent.fit.iterations;
-  EXPECT_EQ(compare_sources(stored, sent), Likeness::different);
+  EXPECT_EQ(likeness(stored, sent), Likeness::different);
+}
+
+TEST(Source, ElectrodesInMemoryCountByTheirPlaces) {
+  const auto with_electrode = [](double x) {
+    Job job = fit_of("<signals.positions>", "01", 1);
+    job.problem.signals = {.positions = {{x, 0, 0}}};
+    return job;
+  };
+  EXPECT_TRUE(have_one_source(with_electrode(1), with_electrode(1)));
+  EXPECT_FALSE(have_one_source(with_electrode(1), with_electrode(10)));
+}
+
+TEST(Source, APlugInIsBuiltAgainForEachRelease) {
+  Job stored = fit_of("a.csv", "01", 1);
+  stored.problem.model = "fitzhugh";
+  Job sent = stored;
+  sent.problem.model_version = "8f3a";
+  EXPECT_TRUE(have_one_source(stored, sent));
+}
+
+TEST(Source, APulseCountsUnlessTheEarlierReleaseHadOnlyOne) {
+  const auto with = [](model::Pulse pulse, std::uint32_t numerics) {
+    Job job{.numerics = numerics};
+    job.problem.beats = {{.stimuli = {{.smooth = model::Smooth{.pulse = pulse}}}}};
+    return job;
+  };
+  const Job sent = with(model::Pulse::contained, numerics_version);
+  EXPECT_NE(checksum_of(with(model::Pulse::leaking, numerics_version)), checksum_of(sent));
+  EXPECT_NE(compare_sources(with(model::Pulse::leaking, 6), sent), Likeness::same);
+  EXPECT_EQ(compare_sources(with(model::Pulse::leaking, 5), sent), Likeness::same);
 }
 
 TEST(Source, AnAbridgedListStillTellsJobsApart) {
