@@ -198,7 +198,7 @@ Json to_json(const formats::Prepared& prepared) {
           {"beats", problem.beats.size()},
           {"receivers", receivers},
           {"leads", leads},
-          {"samples", problem.signals ? problem.signals->samples_before(problem.steps) : 0},
+          {"samples", problem.signals ? problem.signals->recorded_before(problem.steps) : 0},
           {"activation_times", timed},
           {"states", states},
           {"frames", problem.frame_count()},

@@ -65,6 +65,18 @@ struct PairedTuning {
   std::array<SpeedTable, 2> of_fit;
 };
 
+/// How far a fit may move a source: see setup/sites/fence.hpp.
+struct Fence {
+  Point lo{-INFINITY, -INFINITY, -INFINITY};
+  Point hi{INFINITY, INFINITY, INFINITY};
+  bool may_grow = true;
+
+  Point nearest_to(Point place) const {
+    for (int axis = 0; axis < 3; ++axis) place[axis] = std::clamp(place[axis], lo[axis], hi[axis]);
+    return place;
+  }
+};
+
 struct StimulusSpec {
   std::string key;
   model::Stimulus stimulus;  ///< Without its steps, which depend on dt.
@@ -84,6 +96,7 @@ struct StimulusSpec {
   bool found = false;           ///< Whether its place came from the recording.
   bool reported = false;        ///< Whether it is one of a result's `sources`.
   model::Pulse pulse = model::Pulse::contained;  ///< Of a source.
+  Fence fence;
 };
 
 /// Nothing, positions, or the name of an array of them.

@@ -34,13 +34,19 @@ struct Signals {
   /// Whether one of the lead fields is somewhere far flatter than elsewhere. It may then see
   /// nothing but a front's far tail.
   bool has_flat_field = false;
+  /// The samples from one recorded value to the next. A recorder filters before it thins, so a
+  /// simulation needs more samples than the recording has. Its user sees only the recorded ones.
+  int thinning = 1;
   ADHEX_FIELDS(positions, lead_fields, leads, electrode_radius, sigma_bath, voltage_scale, stride,
-               has_flat_field)
-  std::uint32_t unwritten_fields() const { return has_flat_field ? 0 : 1; }
+               has_flat_field, thinning)
+  std::uint32_t unwritten_fields() const { return thinning > 1 ? 0 : has_flat_field ? 1 : 2; }
 
   int electrodes() const { return static_cast<int>(positions.size()) + lead_fields; }
   /// How many samples are taken before this step.
   int samples_before(int step) const { return (step + stride - 1) / stride; }
+  /// The steps in time.trace_interval, and how many such values come before a step.
+  int recorded_stride() const { return stride * thinning; }
+  int recorded_before(int step) const { return (samples_before(step) + thinning - 1) / thinning; }
 };
 
 inline std::string lead_field_name(int number) { return "lead_field_" + std::to_string(number); }

@@ -86,7 +86,7 @@ std::vector<int> receivers_in(const Beat& beat, const Box& owned) {
 std::vector<int> array_shape(const Problem& problem, std::string_view array) {
   const std::optional<Table> table = table_of(problem, array);
   if (!table) return {problem.grid.shape.begin(), problem.grid.shape.end()};
-  return {table->rows, table->columns};
+  return {table->rows, table->thinned().columns};
 }
 
 void for_each_run(const Problem& problem, std::string_view array, const Cells& cells,

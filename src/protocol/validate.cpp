@@ -162,6 +162,8 @@ void validate_leads(const model::Problem& problem, const model::Signals& signals
   within("the number of electrodes", signals.electrodes(), std::size_t{1}, limits::leads);
   within("the number of leads", signals.leads.size(), std::size_t{1}, limits::leads);
   within("the steps between two samples", signals.stride, 1, limits::steps);
+  within("the samples between two recorded values", signals.thinning, 1,
+         limits::steps / signals.stride);
   positive("signals.electrode_radius", signals.electrode_radius);
   positive("signals.sigma_bath", signals.sigma_bath);
   validate_size_of_signals(problem, problem.beats.size());

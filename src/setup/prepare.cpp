@@ -245,7 +245,8 @@ class Preparation {
     for (BeatCutter& beat : beats_) {
       beat.drop_idle_weights(blocks);
       if (has_sources_to_place(file_, file_.beats[number])) {
-        place_sources(file_, number, beat.sample_times(blocks), shelf_, job_.problem, site_notes_);
+        place_sources(file_, number, beat.sample_times(blocks), shelf_, job_.problem, mask_,
+                      site_notes_);
         drop_idle_inside_start(file_.beats[number], blocks);
         beat.take_stimuli(shelf_, job_.problem.grid);
       }
@@ -296,8 +297,8 @@ class Preparation {
   }
 
   void cut_traces(Notes& notes) {
-    if (std::optional<model::Signals>& signals = job_.problem.signals) {
-      signals->stride = steps_between_values(file_.time.trace_interval.value(), job_.problem.dt);
+    if (job_.problem.signals) {
+      settle_samples(file_, job_.problem);
       validate_size_of_signals(job_.problem, beats_.size());
     }
     if (std::ranges::none_of(beats_, &BeatCutter::has_traces)) return;

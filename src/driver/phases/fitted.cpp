@@ -122,11 +122,12 @@ Routine Fitted::find_recorded_spans(int beat, std::map<int, Values>& spans) cons
   }
   for (const auto& [electrode, leads] : leads_of) {
     bool was_known = false;
-    for (int sample = 0; sample < listing.columns; ++sample) {
+    for (int sample = 0; sample < listing.columns; sample += signals.thinning) {
       const bool is_known = std::ranges::any_of(
           leads, [&](int lead) { return listing.is_known(words, lead, sample); });
       if (std::exchange(was_known, is_known) != is_known)
-        spans[electrode].push_back((sample - 0.5) * signals.stride * problem.dt - offset);
+        spans[electrode].push_back((sample - 0.5 * signals.thinning) * signals.stride * problem.dt -
+                                   offset);
     }
   }
 }

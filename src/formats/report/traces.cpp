@@ -18,6 +18,12 @@ constexpr int left_margin = 40;
 constexpr double width = 450;
 constexpr int row_height = 40;
 
+Values thinned(const Values& row, const model::Table& table) {
+  Values kept;
+  for (std::size_t i = 0; i < row.size(); i += table.thinning) kept.push_back(row[i]);
+  return kept;
+}
+
 /// Empty if there is no recording.
 Values recorded_row(const Result& result, int number, const model::Observable& of, int row) {
   const model::Problem& problem = result.job.problem;
@@ -29,31 +35,37 @@ Values recorded_row(const Result& result, int number, const model::Observable& o
                          : partition.block_at(partition.place_of(beat.receivers[row].element));
   const auto block = std::ranges::lower_bound(problem.blocks, id, {}, &model::BlockInfo::id);
   const std::vector<int> rows = of.rows_in(problem, beat, partition.box(id));
-  const int columns = of.table(problem, beat).value().columns;
+  const model::Table table = of.table(problem, beat).value();
+  const int columns = table.columns;
   const auto piece =
       result.input(of.input_names(beat, number).front(), block - problem.blocks.begin())
           .to_vector<double>();
   if (piece.size() != rows.size() * columns) return {};
   const auto first = piece.begin() + (std::ranges::find(rows, row) - rows.begin()) * columns;
-  return {first, first + columns};
+  return thinned({first, first + columns}, table);
 }
 
 /// A row of a simulated table, as its recorder would have written it.
 Values as_recorded(const Result& result, int beat, const model::Observable& of,
-                   const Canvas& simulated, int row) {
+                   const Canvas& simulated, int row, const std::string& array = {}) {
   const model::Problem& problem = result.job.problem;
   const bool of_leads = of.kind() == model::Output::signals;
   const model::Table table = of.table(problem, problem.beats[beat]).value();
   const std::vector<BeatOutcome>& beats = result.outcome.beats;
   const BeatOutcome found = beat < std::ssize(beats) ? beats[beat] : BeatOutcome();
   Values trace(table.columns);
-  for (int column = 0; column < table.columns; ++column)
-    trace[column] = (of_leads ? found.signal_gain : found.gain) * simulated[{row, column, 0}];
+  // A canvas lacks the samples that the filter needs.
+  const Values all = table.thinning > 1 ? result.output(array, 0).to_vector<double>() : Values();
+  for (int column = 0; column < table.columns; ++column) {
+    trace[column] =
+        (of_leads ? found.signal_gain : found.gain) *
+        (all.empty() ? simulated[{row, column, 0}] : all.at(row * trace.size() + column));
+  }
   const model::Recorder recorder{found.signal_offset, found.signal_filter};
   if (of_leads) recorder.record(trace, trace.size(), problem.dt * table.stride);
   of.term(problem.beats[beat])
       .raise_chest_leads(trace, trace.size(), found.chest_gain.value_or(1), row);
-  return trace;
+  return thinned(trace, table);
 }
 
 std::string receiver_row(const Values& recorded, const Values& simulated, int number, int middle) {
@@ -98,15 +110,16 @@ std::string signal_figure(const Result& result, int beat, const Canvases& canvas
   for (int i = 0; i < drawn; ++i) {
     const int row = i * table.rows / drawn;
     const auto values_of = [&](const std::string& array) {
-      return canvases.contains(array) ? as_recorded(result, beat, of, canvases.at(array), row)
-                                      : Values();
+      return canvases.contains(array)
+                 ? as_recorded(result, beat, of, canvases.at(array), row, array)
+                 : Values();
     };
     leads.push_back({excerpt(problem.signals.value().leads[row].name),
                      recorded_row(result, beat, of, row), values_of(name),
                      values_of(fit::low_name(name)), values_of(fit::high_name(name))});
   }
   const std::string title = fmt::format("Beat {}: {} of {} leads", beat, drawn, table.rows);
-  return ecg_paper(title, leads, problem.dt * table.stride);
+  return ecg_paper(title, leads, problem.dt * table.thinned().stride);
 }
 
 }  // namespace adhex::formats

@@ -50,9 +50,9 @@ Values values_of(const Bytes& piece, std::size_t count, const std::string& name)
 Frame frame_of_output(const model::Problem& problem, const std::string& output) {
   const std::optional<model::Table> table = model::table_of(problem, output);
   if (!table) return {problem.grid};
-  return {
-      {.shape = {table->rows, table->columns, 1}, .spacing = {1, problem.dt * table->stride, 1}},
-      2};
+  const model::Table shown = table->thinned();
+  return {{.shape = {shown.rows, shown.columns, 1}, .spacing = {1, problem.dt * shown.stride, 1}},
+          2};
 }
 
 void fill(const Canvas& canvas, const Box& box, double value) {
@@ -62,10 +62,14 @@ void fill(const Canvas& canvas, const Box& box, double value) {
 void paint(const Canvas& canvas, const model::Problem& problem, const std::string& name,
            const Cells& cells, const Values& values) {
   const Frame frame = frame_of_output(problem, name);
+  const std::optional<model::Table> table = model::table_of(problem, name);
+  const Box whole = table ? Box{{}, {table->rows, table->columns, 1}} : problem.grid.box();
+  const int thinning = table ? table->thinning : 1;
   const double* next = values.data();
   model::for_each_run(problem, name, cells, [&](std::uint64_t first, int count) {
-    double* out = &canvas[frame.grid.box().cell(first)];
-    for (int i = 0; i < count; ++i) out[i * canvas.strides[frame.axes - 1]] = *next++;
+    double* out = &canvas[whole.cell(first)];
+    for (int i = 0; i < count; i += thinning, out += canvas.strides[frame.axes - 1]) *out = next[i];
+    next += count;
   });
 }
 

@@ -62,8 +62,11 @@ double misfit_of(const Term& term, const LossSums& sums);
 struct Table {
   int rows = 0;
   int columns = 0;
-  int stride = 1;  ///< The steps from one column to the next.
+  int stride = 1;    ///< The steps from one column to the next.
+  int thinning = 1;  ///< As in Signals.
 
+  /// As a result has it.
+  Table thinned() const { return {rows, (columns + thinning - 1) / thinning, stride * thinning}; }
   std::size_t size() const { return static_cast<std::size_t>(rows) * columns; }
 };
 

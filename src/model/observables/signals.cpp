@@ -42,7 +42,7 @@ class LeadSignals final : public Observable {
   std::optional<Table> table(const Problem& problem, const Beat& /*beat*/) const override {
     const Signals& signals = problem.signals.value();
     return Table{static_cast<int>(signals.leads.size()), signals.samples_before(problem.steps),
-                 signals.stride};
+                 signals.stride, signals.thinning};
   }
   /// The first block holds them all.
   std::vector<int> rows_in(const Problem& problem, const Beat& /*beat*/,

@@ -99,7 +99,7 @@ Values smoothings_of(const JobFile& file, const Job& job) {
   double least = INFINITY;
   for (const model::Beat& beat : job.problem.beats)
     least = std::min(least, beat.signals.value().smoothing.value_or(INFINITY));
-  least = std::max(least, job.problem.dt * job.problem.signals->stride);
+  least = std::max(least, job.problem.dt * job.problem.signals->recorded_stride());
   Values stages{32, 8};
   std::erase_if(stages, [&](double smoothing) { return smoothing < 2 * least; });
   return stages;

@@ -44,16 +44,17 @@ model::Waves SignalCutter::fitted(double samples, double interval) const {
 
 void SignalCutter::lay_on_samples(const model::Problem& problem, Notes& notes) {
   const model::Signals& signals = problem.signals.value();
-  const std::size_t samples = signals.samples_before(problem.steps);
+  const std::size_t values = signals.recorded_before(problem.steps);
   holder_ = problem.blocks.front().id;
   if (is_recording()) {
-    rows_.note_length(problem, signals.stride, notes);
-    rows_.spread_out(1, samples);
-  } else if (rows_.columns != samples) {
+    rows_.note_length(problem, signals.recorded_stride(), notes);
+    rows_.spread_out(1, values);
+  } else if (rows_.columns != values) {
     bad_input("{}: a lead has {} values, but needs one for each of the run's {} samples",
-              rows_.name, rows_.columns, samples);
+              rows_.name, rows_.columns, values);
   }
   rows_.check_values(beat_, is_recording(), beat_.signals.value());
+  rows_.spread_out(signals.thinning, signals.samples_before(problem.steps));
 }
 
 Bytes SignalCutter::cut(BlockId block) const {

@@ -40,15 +40,29 @@ bool is_accurate(const FitStep& step, const model::Problem& problem, double accu
          step.dt <= leeway * accurate_step;
 }
 
-double choose_step(const TimeSpec& time, const model::Problem& problem, double stable_step,
+/// How many samples each interval between recorded signals needs. A front's spike aliases unless
+/// the simulation passes the recorder's low-pass at 1 kHz or more.
+double wanted_thinning(const JobFile& file) {
+  constexpr double longest_interval = 1;  // ms
+  const auto has_low_pass = [](const BeatSpec& beat) {
+    const model::Term& term = beat.signal_term;
+    return beat.has_recorded_signals() && (term.filter.low_pass > 0 || term.open_filter.low_pass);
+  };
+  if (std::ranges::none_of(file.beats, has_low_pass)) return 1;
+  return std::ceil(file.time.trace_interval.value() / longest_interval * (1 - 1e-9));
+}
+
+double choose_step(const JobFile& file, const model::Problem& problem, double stable_step,
                    double accurate_step) {
+  const TimeSpec& time = file.time;
   if (time.of_fit && suits(*time.of_fit, time, problem.grid, stable_step) &&
       is_accurate(*time.of_fit, problem, accurate_step)) {
     return time.of_fit->dt;
   }
   const double longest = floor_to_digits(std::min(chosen_share * stable_step, accurate_step), 10);
   if (!time.trace_interval) return longest;
-  return *time.trace_interval / std::ceil(*time.trace_interval / longest * (1 - 1e-12));
+  const double interval = *time.trace_interval / wanted_thinning(file);
+  return interval / std::ceil(interval / longest * (1 - 1e-12));
 }
 
 }  // namespace
@@ -73,12 +87,30 @@ int steps_between_values(double trace_interval, double dt) {
   return static_cast<int>(steps);
 }
 
+// The samples divide the interval into whole steps, and are fewer than wanted only if so many would
+// pass the limit.
+void settle_samples(const JobFile& file, model::Problem& problem) {
+  model::Signals& signals = problem.signals.value();
+  const int steps = steps_between_values(file.time.trace_interval.value(), problem.dt);
+  const double wanted = wanted_thinning(file);
+  const std::uint64_t rows =
+      file.beats.size() * std::max<std::uint64_t>(signals.electrodes(), signals.leads.size());
+  signals.stride = steps;
+  signals.thinning = 1;
+  for (int parts = 2; parts <= steps && signals.thinning < wanted; ++parts) {
+    if (steps % parts != 0) continue;
+    if (rows * ((problem.steps - 1) / (steps / parts) + 1) > limits::signal_values) return;
+    signals.stride = steps / parts;
+    signals.thinning = parts;
+  }
+}
+
 void settle_time(const JobFile& file, double stable_step, double accurate_step,
                  model::Problem& problem) {
   const TimeSpec& time = file.time;
   const double duration = time.duration.value_or(0);
   problem.dt = time.dt.value_or(
-      time.steps ? duration / *time.steps : choose_step(time, problem, stable_step, accurate_step));
+      time.steps ? duration / *time.steps : choose_step(file, problem, stable_step, accurate_step));
   if (!(problem.dt > 0 && problem.dt <= stable_step)) {
     bad_input("time.dt = {} ms is unstable: at this spacing {}{} allow at most {} ms", problem.dt,
               file.kind == JobKind::fit ? "the fit's bounds" : "the model's parameters",

@@ -17,4 +17,7 @@ int steps_in(double duration, double dt);
 /// Bad input unless it is a whole number.
 int steps_between_values(double trace_interval, double dt);
 
+/// Sets the stride and the thinning of the signals, once the steps are known.
+void settle_samples(const JobFile& file, model::Problem& problem);
+
 }  // namespace adhex::setup

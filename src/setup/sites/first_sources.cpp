@@ -10,6 +10,7 @@
 #include "setup/cutters/fitted_points.hpp"
 #include "setup/doubts/sketch.hpp"
 #include "setup/sites/entering_front.hpp"
+#include "setup/sites/fence.hpp"
 #include "setup/sites/fit_sources.hpp"
 
 namespace adhex::setup {
@@ -261,6 +262,13 @@ class Placer {
     }
   }
 
+  void fence_sites(const std::optional<Field>& mask) {
+    for (StimulusSpec& spec : beat_.stimuli) {
+      if (!spec.pinned && !spec.held)
+        spec.fence = fence_of(spec.stimulus, points_, problem_.grid, mask);
+    }
+  }
+
   void let_fronts_enter(Notes& notes) {
     const double slowness = apparent_slowness(beat_, points_);
     auto shares = shares_of(beat_, points_, slowness);
@@ -311,7 +319,7 @@ class Placer {
     const auto front =
         entering_front(spec.stimulus, std::move(points), front_shape(spec.stimulus.center),
                        diagonal_of(problem_.grid));
-    if (!front) return;
+    if (!front || spec.fence.nearest_to(front->center) != front->center) return;
     if (const auto zero = known_zero()) spec.start = std::max(front->time - *zero, 0.0);
     enter(spec, front->center, 1 / front->slowness);
   }
@@ -446,7 +454,8 @@ bool has_sources_to_place(const JobFile& file, const BeatSpec& beat) {
 }
 
 void place_sources(JobFile& file, std::size_t beat, std::vector<TimedPoint> points,
-                   ArrayShelf& shelf, const model::Problem& problem, Notes& notes) {
+                   ArrayShelf& shelf, const model::Problem& problem,
+                   const std::optional<Field>& mask, Notes& notes) {
   const BeatSpec& spec = file.beats[beat];
   if (points.empty() && spec.finds_sites)
     bad_input("{} has no recorded time in the tissue to find its sites from", spec.key);
@@ -458,6 +467,7 @@ void place_sources(JobFile& file, std::size_t beat, std::vector<TimedPoint> poin
         ? placer.add_sites_found_earlier()
         : placer.add_found_sites(notes);
   placer.hold_pinned_sites();
+  placer.fence_sites(mask);
   placer.let_fronts_enter(notes);
 }
 

@@ -25,10 +25,12 @@ void make_sources(BeatSpec& beat, const Grid& grid, bool masked);
 /// Whether place_sources() has anything to do for the beat.
 bool has_sources_to_place(const JobFile& file, const BeatSpec& beat);
 
-/// Adds the recording's sites that no given stimulus stands for, if the beat asks for that, and
-/// moves out of the grid each source whose front may enter. `points` sample its fitted times.
+/// Adds the recording's sites that no given stimulus stands for, if the beat asks for that, fences
+/// them all, and moves out of the grid each source whose front may enter. `points` sample its
+/// fitted times.
 void place_sources(JobFile& file, std::size_t beat, std::vector<TimedPoint> points,
-                   ArrayShelf& shelf, const model::Problem& problem, Notes& notes);
+                   ArrayShelf& shelf, const model::Problem& problem,
+                   const std::optional<Field>& mask, Notes& notes);
 
 /// A sphere of a few cells may lose a quarter of its charge as it becomes a source, and then not
 /// capture. This raises the source's amplitude by as much.

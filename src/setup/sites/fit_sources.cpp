@@ -43,11 +43,12 @@ class Ranges {
  public:
   /// `span` is that of the beat's recorded times.
   Ranges(const model::Problem& problem, const model::Beat& beat, const model::Stimulus& source,
-         double span)
+         const Fence& fence, double span)
       : problem_(problem),
         beat_(beat),
         source_(source),
         smooth_(source.smooth.value()),
+        fence_(fence),
         span_(std::max(smooth_.duration, span)),
         delay_(std::sqrt(static_cast<double>(beat.stimuli.size())) * telling_delay(beat)) {}
 
@@ -68,8 +69,8 @@ class Ranges {
     const double beyond =
         may_leave && std::isfinite(smooth_.lo[axis]) ? farthest_outside * diagonal_of(grid) : 0;
     return {place,
-            {std::min(grid.origin[axis] - beyond, place),
-             std::max(last_position(grid)[axis] + beyond, place)},
+            {std::min(std::max(grid.origin[axis] - beyond, fence_.lo[axis]), place),
+             std::max(std::min(last_position(grid)[axis] + beyond, fence_.hi[axis]), place)},
             1.5 * delay_ * smooth_.speed,
             std::max(2 * source_.radius, diagonal_of(grid) / 8)};
   }
@@ -89,7 +90,8 @@ class Ranges {
     const double radius = source_.radius;
     if (!is_guessed() || radius <= smooth_.edge) return held_at(radius);
     return {radius,
-            {std::max(least_radius_share * radius, smooth_.edge), most_radius_share * radius},
+            {std::max(least_radius_share * radius, smooth_.edge),
+             (fence_.may_grow ? most_radius_share : 1) * radius},
             3 * delay_ * smooth_.speed,
             radius / 4};
   }
@@ -104,6 +106,7 @@ class Ranges {
   const model::Beat& beat_;
   const model::Stimulus& source_;
   const model::Smooth& smooth_;
+  const Fence& fence_;
   double span_;
   double delay_;  ///< ms. The stimuli share the recording, so each one's counts for less.
 };
@@ -122,9 +125,9 @@ const EarlierSource* earlier_of(const JobFile& file, const SourcePlace& place,
 }
 
 std::vector<fit::SourceRange> ranges_of(const model::Problem& problem, const model::Beat& beat,
-                                        const model::Stimulus& source, const Spread& times,
-                                        const EarlierSource* earlier) {
-  auto ranges = Ranges(problem, beat, source, times.most - times.least).all();
+                                        const model::Stimulus& source, const Fence& fence,
+                                        const Spread& times, const EarlierSource* earlier) {
+  auto ranges = Ranges(problem, beat, source, fence, times.most - times.least).all();
   // The bounds, and the recorded points that count, stay those of the first fit.
   for (std::size_t i = 0; earlier != nullptr && i < earlier->numbers.size(); ++i)
     ranges[i].first = std::clamp(earlier->numbers[i], ranges[i].bounds[0], ranges[i].bounds[1]);
@@ -143,10 +146,11 @@ bool add_ranges(const JobFile& file, std::size_t number, const Spread& times, Jo
     if (!source.smooth) continue;
     const EarlierSource* earlier = earlier_of(file, {number, i}, source, job.problem.grid);
     if (earlier != nullptr) source.smooth->pulse = earlier->pulse;
-    const bool held = file.beats[number].stimuli[i].held;
-    for (const fit::SourceRange& range : ranges_of(job.problem, beat, source, times, earlier))
-      job.fit.sources.push_back(held ? held_at(range.first) : range);
-    if (held) continued.insert({number, i});
+    const StimulusSpec& spec = file.beats[number].stimuli[i];
+    for (const fit::SourceRange& range :
+         ranges_of(job.problem, beat, source, spec.fence, times, earlier))
+      job.fit.sources.push_back(spec.held ? held_at(range.first) : range);
+    if (spec.held) continued.insert({number, i});
     if (earlier == nullptr) continue;
     continued.insert({number, i});
     still_enters = still_enters || source.smooth->entrance;
@@ -167,11 +171,12 @@ fit::InsideStart inside_start(const JobFile& file, std::size_t number, const Spr
   for (std::size_t i = 0; i < beat.stimuli.size(); ++i) {
     if (!beat.stimuli[i].smooth) continue;
     if (beat.stimuli[i].smooth.value().entrance && !file.beats[number].stimuli[i].held) {
-      const model::Stimulus& source = file.beats[number].inside[i].stimulus;
+      const StimulusSpec& spec = file.beats[number].inside[i];
+      const model::Stimulus& source = spec.stimulus;
       const EarlierSource* earlier = earlier_of(file, {number, i}, source, job.problem.grid);
       if (earlier != nullptr && earlier->entrance) earlier = nullptr;
       if (earlier != nullptr) continued.insert({number, i});
-      std::ranges::copy(ranges_of(job.problem, beat, source, times, earlier), next);
+      std::ranges::copy(ranges_of(job.problem, beat, source, spec.fence, times, earlier), next);
     }
     next += model::source_numbers;
   }
