@@ -65,6 +65,13 @@ class CellBlock {
     });
   }
 
+  void operator()(const MarkBeyond& op) {
+    Values& marks = registers_[op.into] = Values(cells_.owned_count());
+    cells_.for_each(cells_.owned(), [&](Index cell, std::size_t i) {
+      marks[i] = op.patches.are_near(cells_.grid().position(cell)) ? 0 : 1;
+    });
+  }
+
   void operator()(const TakeLevels& op) {
     const Range range(op.unknown);
     const Values& values = read(op.unknown.targets.front());

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/hash.hpp"
+#include "fit/patches.hpp"
 #include "fit/settings.hpp"
 #include "grid/cells.hpp"
 
@@ -102,7 +103,15 @@ struct Marginalise {
   ADHEX_FIELDS(curvatures, parts, products)
 };
 
-using CellOp = std::variant<Combine, Pair, Map, Scatter, TakeLevels, TakeTorque, Marginalise>;
+/// Writes 0 in the cells that are near one of the patches, and 1 in the others.
+struct MarkBeyond {
+  std::string into;
+  Patches patches;
+  ADHEX_FIELDS(into, patches)
+};
+
+using CellOp =
+    std::variant<Combine, Pair, Map, Scatter, TakeLevels, TakeTorque, Marginalise, MarkBeyond>;
 
 void apply(const CellOp& op, const Cells& cells, Registers& registers);
 

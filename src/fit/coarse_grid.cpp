@@ -18,6 +18,10 @@ namespace {
 
 /// Of the diffusivity over the squared spacing, as a share of the membrane's fastest rate.
 constexpr double least_coupling = 0.048;
+/// A front is as slow on a grid as if the diffusivity were less by this share of that rate times
+/// the squared spacing. That is much across the fibres and little along them, so unless it is made
+/// up for, two fronts meet in another place on the coarse grid.
+constexpr double lost_coupling = 0.0168;
 /// With fewer, a gradient's time goes to its stages and not to its cells.
 constexpr double fewest_cells = 8000;
 constexpr int fewest_layers = 3;
@@ -56,6 +60,30 @@ Index strides_of(const model::Problem& problem, int stride) {
     }
   }
   return strides;
+}
+
+/// In mm^2/ms, beyond what the job's own grid loses. Each axis counts by its length.
+double lost_diffusivity(const model::Problem& problem, const Index& strides) {
+  const Grid& grid = problem.grid;
+  double sum = 0;
+  double lengths = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    const double spacing = grid.spacing[axis];
+    const double length = (grid.shape[axis] - 1) * spacing;
+    sum += length * (strides[axis] * strides[axis] - 1) * spacing * spacing;
+    lengths += length;
+  }
+  return lost_coupling * reaction_rate(problem) * sum / lengths;
+}
+
+/// chi times cm, or 0 if either is a field.
+double uniform_capacity(const model::Problem& problem) {
+  double capacity = 1;
+  for (const model::Parameter& parameter : problem.parameters) {
+    if (parameter.name == "chi" || parameter.name == "cm")
+      capacity *= parameter.uniform.value_or(0);
+  }
+  return capacity;
 }
 
 /// Of the largest block's round, in cells. One that is cut along every axis has three times as many
@@ -202,20 +230,24 @@ Coarsening coarsening_of(const model::Problem& problem, int stride) {
   const Index strides = strides_of(problem, stride);
   int least = stride;
   double spacing = 0;
+  const double lost = lost_diffusivity(problem, strides);
+  double added_rate = 0;
   for (int axis = 0; axis < 3; ++axis) {
     if (problem.grid.thin(axis)) continue;
     least = std::min(least, strides[axis]);
-    spacing = std::max(spacing, strides[axis] * problem.grid.spacing[axis]);
+    const double along = strides[axis] * problem.grid.spacing[axis];
+    spacing = std::max(spacing, along);
+    added_rate += 4 * lost / (along * along);
   }
   const double reaction = reaction_rate(problem);
-  const double diffusion = (2 / problem.dt - reaction) / (least * least);
+  const double diffusion = (2 / problem.dt - reaction) / (least * least) + added_rate;
   const double dt = std::min(stable_share * 2 / (diffusion + reaction),
                              2 * equation_of(problem).info().longest_step);
   Partition partition{coarsened(problem.grid, strides), {1, 1, 1}, problem.partition().granule};
   partition.counts = cheapest_counts(partition, most_blocks(problem, strides));
   const unsigned round_steps = std::min(least_width_of(partition) / 6, problem.round_steps);
-  return {strides, std::max(dt, problem.dt), static_cast<int>(std::bit_floor(round_steps)), spacing,
-          partition.counts};
+  return {strides, std::max(dt, problem.dt), static_cast<int>(std::bit_floor(round_steps)),
+          spacing, partition.counts,         lost * uniform_capacity(problem)};
 }
 
 bool pays(const model::Problem& problem, const Coarsening& coarsening) {
@@ -237,7 +269,8 @@ void validate(const model::Problem& problem, const Coarsening& coarsening) {
   const bool sound = stride > 0 && stride <= widest_stride && std::has_single_bit(0U + stride) &&
                      coarsening.stride == strides_of(problem, stride) && has_sound_blocks() &&
                      coarsening.dt >= problem.dt && std::isfinite(coarsening.dt) && steps >= 1 &&
-                     steps <= problem.round_steps &&
+                     coarsening.lost_conductivity >= 0 &&
+                     std::isfinite(coarsening.lost_conductivity) && steps <= problem.round_steps &&
                      (!problem.sleeps || band::period_steps % steps == 0);
   if (!sound) bad_input("the fit's coarse grid does not suit the job's blocks and steps");
 }
@@ -255,6 +288,10 @@ model::Problem coarsened(const model::Problem& problem, const Coarsening& coarse
                         .sleeps = problem.sleeps,
                         .quadrature = problem.quadrature,
                         .rough = true};
+  for (model::Parameter& parameter : coarse.parameters) {
+    if (parameter.uniform && model::is_conductivity(parameter.name))
+      *parameter.uniform += coarsening.lost_conductivity;
+  }
   for (const model::Beat& beat : problem.beats)
     coarse.beats.push_back(coarsened(beat, coarse, step_ratio));
   return coarse;

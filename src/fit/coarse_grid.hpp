@@ -14,8 +14,9 @@ namespace adhex::fit {
 
 inline constexpr int widest_stride = 8;
 /// A change of the fields is taken to move the coarse grid's times by this much more than the
-/// exact ones, since a front's speed depends more on the conductivity where it is barely resolved.
-inline constexpr double coarse_response = 1.25;
+/// exact ones, since its long steps slow every front.
+
+inline constexpr double coarse_response = 1.05;
 
 /// Whether the model, its parameters and the unknowns allow a coarse grid.
 bool may_coarsen(const model::Problem& problem, const Settings& settings);

@@ -1,6 +1,6 @@
 #include "fit/judgement.hpp"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
@@ -128,6 +128,17 @@ std::string uneven(const Points& points) {
   return fmt::format("a few points hold most of the residual of {:.3g} ms", points.found.rms);
 }
 
+std::string patchy(const Points& points) {
+  const Patches& patches = points.found.unexplained;
+  if (patches.empty()) return {};
+  const std::size_t others = patches.count() - 1;
+  return fmt::format(
+      "the residual has a shape of {:.2g} ms near [{:.1f}] mm{}", patches.worst().shape,
+      fmt::join(patches.worst().middle, ", "),
+      others > 0 ? fmt::format(", and in {} more of the {:g} mm patches", others, patches.side())
+                 : "");
+}
+
 std::string patterned_waveforms(std::string_view name, std::optional<double> rms,
                                 std::optional<double> correlation) {
   if (!rms || *rms <= negligible_in_traces) return {};
@@ -159,7 +170,7 @@ std::string too_few(const Points& points) {
 }
 
 std::string missed(const Points& points) {
-  return too_large(points) + patterned(points) + uneven(points);
+  return too_large(points) + patterned(points) + uneven(points) + patchy(points);
 }
 
 /// The residuals are too large for fit.noise, but are noise by every other test.
@@ -215,6 +226,8 @@ std::vector<Fault> faults(const Evidence& evidence) {
           uneven,
           cure("See where they lie: the model misses something there, or they need less weight."),
           cure(check_repolarisation)),
+      of_points(patchy, cure("The model misses something there: check the annotations, the pacing "
+                             "sites, the fibres and the bounds.")),
       {patterned_traces, cure("Check the first guess, the stimuli and the bounds.")},
       of_points(too_few, "Give fit.noise.")};
 }

@@ -79,6 +79,16 @@ double reach_of(const model::Residual& point, std::span<const model::Residual> p
   return std::sqrt(longest);
 }
 
+double mean_residual(std::span<const model::Residual> points, const Neighbours& neighbours) {
+  double sum = 0;
+  double weight = 0;
+  for (const std::uint32_t other : neighbours) {
+    sum += points[other].weight * points[other].value();
+    weight += points[other].weight;
+  }
+  return sum / weight;
+}
+
 std::vector<Neighbours> nearest_neighbours(const std::vector<Point>& points,
                                            const std::optional<Point>& spacing) {
   ADHEX_CHECK(points.size() > neighbour_count);

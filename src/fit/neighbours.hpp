@@ -25,6 +25,9 @@ inline double squared_gap(const Point& a, const Point& b) {
 double reach_of(const model::Residual& point, std::span<const model::Residual> points,
                 const Neighbours& neighbours);
 
+/// Weighted, of a point's neighbours.
+double mean_residual(std::span<const model::Residual> points, const Neighbours& neighbours);
+
 /// Of two that are equally near, the earlier is taken. There must be over neighbour_count points.
 /// With a `spacing`, they must be distinct cells of such a grid, in C order and within a small box.
 /// That is ten times as fast.

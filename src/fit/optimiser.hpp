@@ -54,16 +54,18 @@ struct Evaluated {
   std::optional<double> held_out_signal_rms;
   std::optional<RepolarisationMisfit> repolarisation;
   UnreachedPart of_unreached;
+  bool has_unexplained_patch = false;  ///< In any beat: see patches.hpp.
   /// How many of the smoothed signals' residuals are independent. It is never written.
   double independent_signal_values = 0;
   ADHEX_FIELDS(misfit, rms, held_out_rms, unreached, trace_rms, held_out_trace_rms,
                misfit_as_before, count, spread, correlation, pull_on_size, pull_on_speed, fronts,
-               signal_rms, held_out_signal_rms, repolarisation, of_unreached)
+               signal_rms, held_out_signal_rms, repolarisation, of_unreached, has_unexplained_patch)
   std::uint32_t unwritten_fields() const {
-    if (of_unreached.misfit != 0) return 0;
-    if (repolarisation) return 1;
-    if (signal_rms) return 2;
-    return !fronts.empty() ? 4 : (pull_on_size > 0 ? 5 : 7);
+    if (has_unexplained_patch) return 0;
+    if (of_unreached.misfit != 0) return 1;
+    if (repolarisation) return 2;
+    if (signal_rms) return 3;
+    return !fronts.empty() ? 5 : (pull_on_size > 0 ? 6 : 8);
   }
 
   /// The part of a loss with this misfit that has a slope, by which steps and gains are measured.

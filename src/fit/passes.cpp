@@ -19,6 +19,11 @@ constexpr double least_sharp_jump = 0.25;
 /// A pass that gains more is on its way, whatever pattern it leaves.
 constexpr double large_gain = 0.1;
 
+/// In the whole map or in any patch of it.
+bool has_pattern(const Evaluated& found) {
+  return found.correlation > least_pattern || found.has_unexplained_patch;
+}
+
 Ruling::Next after_accepting(const PassOutcome& outcome, const Iteration& before, double gain) {
   const Iteration& now = outcome.iteration;
   const double missed = (now.evaluated.misfit - outcome.expected_misfit) / now.movable_loss();
@@ -26,7 +31,7 @@ Ruling::Next after_accepting(const PassOutcome& outcome, const Iteration& before
   const bool sharp = outcome.jump > least_sharp_jump;
   const bool exhausted =
       gain < slight_gain || (outcome.settled && missed < slight_gain && gain < last_gain);
-  if (exhausted) return sharp || pattern > least_pattern ? exact_gradients : converged;
+  if (exhausted) return sharp || has_pattern(now.evaluated) ? exact_gradients : converged;
   const bool stuck = pattern > least_pattern ? pattern > before.evaluated.correlation / 2 : sharp;
   return (stuck && gain < large_gain) || now.number >= most_passes ? exact_gradients : pass;
 }
@@ -52,8 +57,7 @@ Ruling rule_on(const PassOutcome& outcome, const std::vector<Iteration>& history
   const double gain = (before.loss - outcome.loss_as_before) / now.movable_loss();
   if (gain > 0) return {true, after_accepting(outcome, before, gain), gain < large_gain};
   const bool nothing_left = gain > -slight_gain && outcome.settled &&
-                            outcome.jump <= least_sharp_jump &&
-                            before.evaluated.correlation <= least_pattern;
+                            outcome.jump <= least_sharp_jump && !has_pattern(before.evaluated);
   return {false, nothing_left ? converged : exact_gradients, gain > -slight_gain};
 }
 

@@ -72,6 +72,7 @@ void add_points(std::span<const BeatState> beats, Evaluated& result) {
     ++timed;
     const double by_chance = 2 / std::sqrt(found->points);
     result.correlation = std::max(result.correlation, found->correlation.value_or(0) - by_chance);
+    result.has_unexplained_patch = result.has_unexplained_patch || !found->unexplained.empty();
   }
   result.spread = spread.root().value_or(0);
   if (timed > 0) result.count = timed * timed / inverses;

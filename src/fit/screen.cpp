@@ -28,6 +28,17 @@ std::vector<Neighbours> neighbours_among(const Residuals& points,
   return nearest_neighbours(positions, spacing);
 }
 
+/// The median distance to the farthest neighbour, of some of the points.
+double usual_reach(const Residuals& points, const std::vector<Neighbours>& neighbours) {
+  constexpr std::size_t sampled = 255;
+  std::vector<double> reaches;
+  for (std::size_t i = 0; i < points.size(); i += points.size() / sampled + 1)
+    reaches.push_back(reach_of(points[i], points, neighbours[i]));
+  const auto usual = reaches.begin() + std::ssize(reaches) / 2;
+  std::ranges::nth_element(reaches, usual);
+  return *usual;
+}
+
 }  // namespace
 
 /// Points, parted into those that are kept and the others.
@@ -61,13 +72,7 @@ struct Screening::Comparison {
   /// The mean residual of a kept point's neighbours.
   std::optional<double> around(std::size_t i) const {
     if (neighbours.empty()) return std::nullopt;
-    double sum = 0;
-    double weight = 0;
-    for (const std::uint32_t other : neighbours[i]) {
-      sum += kept[other].weight * kept[other].value();
-      weight += kept[other].weight;
-    }
-    return sum / weight;
+    return mean_residual(kept, neighbours[i]);
   }
 };
 
@@ -93,12 +98,19 @@ void Screening::take(const Comparison& compared, IsOwn is_own) {
     if (is_own(point.point)) suspect(point, oddness);
   }
   Residuals own;
+  std::vector<double> around;
   for (std::size_t i = 0; i < compared.kept.size(); ++i) {
-    if (is_own(compared.kept[i].point))
-      measure(own.emplace_back(compared.kept[i]), compared.around(i));
+    if (!is_own(compared.kept[i].point)) continue;
+    const std::optional<double> mean = compared.around(i);
+    measure(own.emplace_back(compared.kept[i]), mean);
+    if (mean) around.push_back(*mean);
   }
-  if (!compared.neighbours.empty()) measure_sizes(own);
   keep_oddest();
+  if (around.empty()) return;
+  measure_sizes(own);
+  if (of_repolarisation_) return;  // It has no front.
+  unexplained_.add(Patches::among(own, around, usual_reach(compared.kept, compared.neighbours)),
+                   most_patches());
 }
 
 void Screening::screen(Residuals points, bool rejects) {
@@ -232,6 +244,7 @@ void Screening::add(const Screening& other) {
   oddest_.insert(oddest_.end(), other.oddest_.begin(), other.oddest_.end());
   keep_oddest();
   suspects_ += other.suspects_;
+  unexplained_.add(other.unexplained_, most_patches());
   for (std::size_t i = 0; i < sums; ++i) sums_[i].add(other.sums_[i]);
 }
 
@@ -248,7 +261,10 @@ Findings Screening::findings(double shift) const {
   const auto shifted = [&](Sum product, Sum left, Sum right, Sum weight) {
     return sum(product) + shift * (sum(left) + sum(right) + shift * sum(weight));
   };
-  Findings found{.set_aside = set_aside(), .suspects = suspects_, .count = sum(count)};
+  Findings found{.set_aside = set_aside(),
+                 .suspects = suspects_,
+                 .count = sum(count),
+                 .unexplained = unexplained_};
   const auto of_waveforms = [&](std::size_t first, RawWaveforms& raw) {
     const auto of = [&](WaveformSum which) { return sums_[first + which].value(); };
     WaveformFindings own{of(values), of(stretch)};

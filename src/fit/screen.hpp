@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/exact_sum.hpp"
+#include "fit/patches.hpp"
 #include "fit/strays.hpp"
 #include "model/observables/sums.hpp"
 #include "model/problem.hpp"
@@ -85,8 +86,9 @@ struct Findings {
   WaveformFindings signals;
   RawWaveforms raw_traces;  ///< These two are empty in a save of 0.4.0.
   RawWaveforms raw_signals;
+  Patches unexplained;
   ADHEX_FIELDS(set_aside, suspects, points, rms, spread, correlation, trace_correlation, unevenness,
-               count, trace_values, trace_stretch, signals, raw_traces, raw_signals)
+               count, trace_values, trace_stretch, signals, raw_traces, raw_signals, unexplained)
   /// Smoothing would make white noise correlate.
   std::optional<double> signal_correlation() const {
     return raw_signals.correlation ? raw_signals.correlation : signals.correlation;
@@ -180,6 +182,7 @@ class Screening {
   void measure(const model::Residual& point, std::optional<double> around);
   void measure_sizes(std::span<const model::Residual> points);
   void keep_oddest();
+  std::size_t most_patches() const { return most_ / 32; }
 
   std::size_t most_ = 0;
   bool of_repolarisation_ = false;
@@ -187,10 +190,12 @@ class Screening {
   std::vector<model::Residual> company_;
   std::vector<Suspect> oddest_;
   std::uint64_t suspects_ = 0;
+  Patches unexplained_;
   std::array<ExactSum, sums> sums_;
 
  public:
-  ADHEX_FIELDS(most_, gathered_, oddest_, suspects_, sums_, of_repolarisation_, company_)
+  ADHEX_FIELDS(most_, gathered_, oddest_, suspects_, sums_, of_repolarisation_, company_,
+               unexplained_)
 };
 
 }  // namespace adhex::fit

@@ -48,7 +48,10 @@ struct Coarsening {
   int round_steps = 1;
   double spacing = 0;  ///< Its widest, in mm.
   Index block_counts{1, 1, 1};
-  ADHEX_FIELDS(stride, dt, round_steps, spacing, block_counts)
+  /// S/m. What its wider spacing takes from every conductivity, which it is given back.
+  double lost_conductivity = 0;
+  ADHEX_FIELDS(stride, dt, round_steps, spacing, block_counts, lost_conductivity)
+  std::uint32_t unwritten_fields() const { return lost_conductivity != 0 ? 0 : 1; }
 };
 
 /// One of a source's numbers, as a fit moves it. Equal bounds hold it.

@@ -147,6 +147,7 @@ enum class FitCheck : std::uint8_t {
   level_of_durations = 4,
   overhangs = 5,
   none_left = 6,
+  unexplained_patches = 7,
 };
 
 /// Lowers the trust where the result may have another cause than the tissue.

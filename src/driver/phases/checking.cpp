@@ -12,13 +12,14 @@ struct NumberedCheck {
 };
 
 /// In the order in which they run.
-constexpr std::array<NumberedCheck, 6> checks{{
+constexpr std::array<NumberedCheck, 7> checks{{
     {FitCheck::rims, check_rims},
     {FitCheck::walls, check_walls},
     {FitCheck::rivals, try_rivals},
     {FitCheck::flattened_patches, doubt_flattened_patches},
     {FitCheck::level_of_durations, check_level_of_durations},
     {FitCheck::overhangs, doubt_overhangs},
+    {FitCheck::unexplained_patches, doubt_unexplained_patches},
 }};
 
 std::size_t checks_before(FitCheck check) {

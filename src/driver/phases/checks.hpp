@@ -22,6 +22,8 @@ Routine doubt_flattened_patches(const Fitted& fitted);
 /// Takes all trust from fields whose level a fitted offset hides.
 Routine check_level_of_durations(const Fitted& fitted);
 Routine doubt_overhangs(const Fitted& fitted);
+/// Takes the trust near the patches of fit/patches.hpp.
+Routine doubt_unexplained_patches(const Fitted& fitted);
 
 /// mm. A front's slowness as it comes to a wall is its mean over about this.
 inline constexpr double approach_width = 1;

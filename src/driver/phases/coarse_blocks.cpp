@@ -3,6 +3,7 @@
 #include "driver/measures.hpp"
 #include "fit/coarse_grid.hpp"
 #include "fit/registers.hpp"
+#include "model/parameter_names.hpp"
 
 namespace adhex::driver {
 namespace {
@@ -10,6 +11,42 @@ namespace {
 /// Each pass corrects the coarse grid's times, so they need few digits. Its blocks are small, and
 /// on a cluster their ghosts take most of its time.
 constexpr model::BandWidth coarse_width{.floor = 30, .grain = 1e11};
+
+/// The cosine of the widest angle between a cell's fronts on the two grids, if they are the same.
+constexpr double least_alignment = 0.9;
+
+/// Takes the weight from each coarse cell that the two grids reach from different sides. Its
+/// residual would be blamed on tissue that the job's own front has not passed, and the passes would
+/// change that ever more. It begins on the job's grid, and ends on the coarse one.
+void add_comparison_of_fronts(int beat, Ops& ops) {
+  using fit::Pair;
+  const std::string times = model::activation_name(beat);
+  const std::string fine = "front.fine";
+  const std::string coarse = "front.coarse";
+  const std::string term = "front.term";
+  const std::array<std::string, 3> sums{"front.mixed", "front.fines", "front.coarses"};
+  const auto& [mixed, fines, coarses] = sums;
+  const auto add_product = [&](const std::string& sum, const auto& left, const auto& right) {
+    ops.insert(ops.end(),
+               {Pair{term, Pair::product, left, right}, fit::Combine{sum, {{1, sum}, {1, term}}}});
+  };
+  ops.emplace_back(sweep::OnGrid{true});
+  for (const std::string& sum : sums) ops.emplace_back(fit::Combine{sum});
+  for (int axis = 0; axis < 3; ++axis) {
+    ops.insert(ops.end(),
+               {sweep::OnGrid{false}, fit::TakeSlopes{times, axis, fine}, sweep::Restrict{fine},
+                fit::Drop{{fine}}, sweep::OnGrid{true}, fit::TakeSlopes{times, axis, coarse}});
+    add_product(mixed, fine, coarse);
+    add_product(fines, fine, fine);
+    add_product(coarses, coarse, coarse);
+  }
+  const std::string weights = model::weights_name(beat);
+  ops.insert(ops.end(),
+             {Pair{term, Pair::product, fines, coarses}, fit::Map{fit::Map::root, term},
+              fit::Combine{term, {{1, mixed}, {-least_alignment, term}}},
+              fit::Map{fit::Map::positive, term}, Pair{weights, Pair::product, weights, term},
+              fit::Drop{{fine, coarse, term, mixed, fines, coarses}}});
+}
 
 }  // namespace
 
@@ -34,6 +71,19 @@ void CoarseBlocks::announce() {
   runner_.evaluator.plan_ahead(false);
 }
 
+void CoarseBlocks::add_prepare(Ops& ops) const {
+  sweep::Prepare prepare{runner_.state.evaluations,
+                         runner_.assignment.job.fit.coarse.value().lost_conductivity};
+  fit::Drop ones;
+  for (const model::Parameter& parameter : problem().parameters) {
+    if (parameter.uniform || !model::is_conductivity(parameter.name)) continue;
+    prepare.shifted.push_back(parameter.name);
+    ops.emplace_back(
+        fit::Combine{ones.names.emplace_back(sweep::direction_name(parameter.name)), {}, 1});
+  }
+  ops.insert(ops.end(), {prepare, ones});
+}
+
 sweep::Anchor CoarseBlocks::anchor(int beat, const BeatState& exact,
                                    fit::PointList set_aside) const {
   return {beat, exact.outcome.offset - runner_.problem.beats[beat].clock,
@@ -48,6 +98,7 @@ void CoarseBlocks::add_forward(int beat, int pass, const std::optional<sweep::An
                                   .coarse = true,
                                   .width = coarse_width});
   if (anchor) ops.insert(ops.end(), {sweep::OnGrid{false}, *anchor, sweep::OnGrid{true}});
+  if (anchor && pass >= 0) add_comparison_of_fronts(beat, ops);
   for (const std::string& name : {model::observed_name(beat), model::weights_name(beat)}) {
     const std::string kept = fit::anchored_name(name, pass);
     ops.emplace_back(anchor ? sweep::Copy{name, kept} : sweep::Copy{kept, name});

@@ -24,6 +24,8 @@ class CoarseBlocks {
 
   /// Shows the job as being on the coarse grid.
   void announce();
+  /// On the coarse grid, in place of a Prepare.
+  void add_prepare(Ops& ops) const;
   /// It makes the coarse recording of a beat, from the residuals of its `exact` run.
   sweep::Anchor anchor(int beat, const BeatState& exact, fit::PointList set_aside) const;
   /// Ends on the coarse grid, with the beat's recording of that pass in place.

@@ -60,8 +60,9 @@ sweep::Rerecord Probing::probing(int beat, double total_weight) const {
     if (of.is_waveform()) {
       const auto rms = of.kind == model::Output::traces ? outcome.trace_rms : outcome.signal_rms;
       // Smoothing multiplies a slow signal by its width, so the squares are of larger values.
-      const double width = output.term(given).smoothing.value_or(0) /
-                           (fit_.problem.dt * output.table(fit_.problem, given).value().stride);
+      const double width =
+          output.term(given).smoothing.value_or(0) /
+          (fit_.problem.dt * output.table(fit_.problem, given).value().thinned().stride);
       squares *= fit::values_in_trace;
       noise = std::max(rms.value_or(0), least_trace_noise) * std::max(width, 1.0);
     }
@@ -112,7 +113,8 @@ Routine Probing::coarsen_fitted() {
     ops.emplace_back(sweep::Restrict{name});
   ops.emplace_back(sweep::OnGrid{true});
   fitted_.add_sources(ops);
-  ops.insert(ops.end(), {sweep::Prepare{evaluations}, sweep::OnGrid{false}});
+  fit_.coarse.add_prepare(ops);
+  ops.emplace_back(sweep::OnGrid{false});
 }
 
 /// The receipt has the first probe's making of them.

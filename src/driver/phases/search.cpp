@@ -74,7 +74,8 @@ Routine Search::evaluate_coarse(const fit::Request& request) {
   Ops& ops = fit_.ops;
   coarse.announce();
   fit::Evaluated found;
-  ops.insert(ops.end(), {sweep::OnGrid{true}, sweep::Prepare{runner.state.evaluations}});
+  ops.emplace_back(sweep::OnGrid{true});
+  coarse.add_prepare(ops);
   const std::vector<model::Beat>& beats = coarse.problem().beats;
   for (int beat = 0; beat < std::ssize(beats); ++beat) {
     std::optional<sweep::Anchor> anchor;
