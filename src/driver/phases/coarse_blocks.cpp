@@ -12,42 +12,6 @@ namespace {
 /// on a cluster their ghosts take most of its time.
 constexpr model::BandWidth coarse_width{.floor = 30, .grain = 1e11};
 
-/// The cosine of the widest angle between a cell's fronts on the two grids, if they are the same.
-constexpr double least_alignment = 0.9;
-
-/// Takes the weight from each coarse cell that the two grids reach from different sides. Its
-/// residual would be blamed on tissue that the job's own front has not passed, and the passes would
-/// change that ever more. It begins on the job's grid, and ends on the coarse one.
-void add_comparison_of_fronts(int beat, Ops& ops) {
-  using fit::Pair;
-  const std::string times = model::activation_name(beat);
-  const std::string fine = "front.fine";
-  const std::string coarse = "front.coarse";
-  const std::string term = "front.term";
-  const std::array<std::string, 3> sums{"front.mixed", "front.fines", "front.coarses"};
-  const auto& [mixed, fines, coarses] = sums;
-  const auto add_product = [&](const std::string& sum, const auto& left, const auto& right) {
-    ops.insert(ops.end(),
-               {Pair{term, Pair::product, left, right}, fit::Combine{sum, {{1, sum}, {1, term}}}});
-  };
-  ops.emplace_back(sweep::OnGrid{true});
-  for (const std::string& sum : sums) ops.emplace_back(fit::Combine{sum});
-  for (int axis = 0; axis < 3; ++axis) {
-    ops.insert(ops.end(),
-               {sweep::OnGrid{false}, fit::TakeSlopes{times, axis, fine}, sweep::Restrict{fine},
-                fit::Drop{{fine}}, sweep::OnGrid{true}, fit::TakeSlopes{times, axis, coarse}});
-    add_product(mixed, fine, coarse);
-    add_product(fines, fine, fine);
-    add_product(coarses, coarse, coarse);
-  }
-  const std::string weights = model::weights_name(beat);
-  ops.insert(ops.end(),
-             {Pair{term, Pair::product, fines, coarses}, fit::Map{fit::Map::root, term},
-              fit::Combine{term, {{1, mixed}, {-least_alignment, term}}},
-              fit::Map{fit::Map::positive, term}, Pair{weights, Pair::product, weights, term},
-              fit::Drop{{fine, coarse, term, mixed, fines, coarses}}});
-}
-
 }  // namespace
 
 Routine CoarseBlocks::make() {
@@ -98,7 +62,6 @@ void CoarseBlocks::add_forward(int beat, int pass, const std::optional<sweep::An
                                   .coarse = true,
                                   .width = coarse_width});
   if (anchor) ops.insert(ops.end(), {sweep::OnGrid{false}, *anchor, sweep::OnGrid{true}});
-  if (anchor && pass >= 0) add_comparison_of_fronts(beat, ops);
   for (const std::string& name : {model::observed_name(beat), model::weights_name(beat)}) {
     const std::string kept = fit::anchored_name(name, pass);
     ops.emplace_back(anchor ? sweep::Copy{name, kept} : sweep::Copy{kept, name});
