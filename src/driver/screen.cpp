@@ -83,7 +83,8 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
     screening.screen_gathered(fit::sets_aside(beat));
     fit::Screening& later = before.repolarisation_screenings[team];
     later.screen_gathered(fit::sets_aside(beat));
-    lists.push_back(fit::joined_points(screening.set_aside(), later.set_aside()));
+    lists.push_back(
+        fit::joined_points(screening.findings(0).left_out(), later.findings(0).left_out()));
     ops.push_back({sweep::SetAside{lists.back()}, sweep::Measure{given_alignment(beat, leeway)}});
   }
   sweep::Totals after;
@@ -92,11 +93,13 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
 
   for (int team = 0; team < batch.beats; ++team) {
     const model::Beat& beat = problem.beats[beat_of(team)];
-    const double shift = final_offset(beat, sums_of(measured, team)) - alignments[team].offset;
+    const double offset = final_offset(beat, sums_of(measured, team));
+    const double shift = offset - alignments[team].offset;
     largest_shift = std::max(largest_shift, std::abs(shift));
     screened[team].misfit_as_before.reset();
     screened[team].sites = fit::site_fronts(problem, beat_of(team), before.maxima);
-    screened[team].findings.emplace(before.screenings[team].findings(shift));
+    screened[team].findings.emplace(
+        before.screenings[team].findings(shift, problem.dt * problem.steps + offset));
     if (beat.has_recorded_repolarisation()) {
       screened[team].of_repolarisation =
           before.repolarisation_screenings[team].findings(beat.shifts_repolarisation() ? shift : 0);

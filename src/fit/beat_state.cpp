@@ -95,8 +95,8 @@ BeatState beat_state(const model::Beat& beat, const model::BeatSums& sums,
 
 PointList points_set_aside(const BeatState& beat) {
   const RepolarisationOutcome later = beat.outcome.repolarisation.value_or(RepolarisationOutcome());
-  return joined_points(beat.outcome.findings.value_or(Findings()).set_aside,
-                       later.findings.value_or(Findings()).set_aside);
+  return joined_points(beat.outcome.findings.value_or(Findings()).left_out(),
+                       later.findings.value_or(Findings()).left_out());
 }
 
 }  // namespace adhex::fit

@@ -15,6 +15,8 @@ namespace {
 
 /// Fewer unreached observations are those that the run's end cuts off by chance.
 constexpr double most_unreached = 0.001;
+/// ms. So are any number that were recorded this near that end, by which a fit may move its sites.
+constexpr double due_within = 1;
 /// Sound fits leave up to this, and chance adds the second over the root of the number of points.
 constexpr double most_correlation = 0.12;
 constexpr double correlation_by_chance = 1.25;
@@ -82,8 +84,10 @@ Test on_points(std::string (*test)(const Points&), const Evidence& evidence) {
   };
 }
 
-std::string unreached(const BeatOutcome& beat, const Findings& /*found*/) {
-  if (beat.unreached <= most_unreached) return {};
+std::string unreached(const BeatOutcome& beat, const Findings& found) {
+  const bool are_about_due =
+      beat.late > 0 && found.unreached_by && *found.unreached_by <= due_within;
+  if (beat.unreached <= most_unreached || are_about_due) return {};
   return fmt::format("no front reached {:.3g}% of the observations, so they were not fitted",
                      100 * beat.unreached);
 }
@@ -272,19 +276,19 @@ bool predicts_worse(const BeatOutcome& beat) {
 
 std::string set_aside(std::span<const BeatOutcome> beats) {
   std::uint64_t listed = 0;
-  std::uint64_t suspects = 0;
+  std::uint64_t all = 0;
   const auto count = [&](const std::optional<Findings>& found) {
-    listed += found ? found->set_aside.size() : 0;
-    suspects += found ? found->suspects : 0;
+    if (!found) return;
+    listed += found->set_aside.size();
+    all += found->has_unlisted ? found->suspects : found->set_aside.size();
   };
   for (const BeatOutcome& beat : beats) {
     count(beat.findings);
     if (beat.repolarisation) count(beat.repolarisation->findings);
   }
   if (listed == 0) return {};
-  return fmt::format("Set aside as wrongly annotated: {}{} point{}.", listed,
-                     suspects > listed ? fmt::format(" of {} suspect", suspects) : "",
-                     suspects == 1 ? "" : "s");
+  return fmt::format("Set aside as wrongly annotated: {} point{}{}.", all, all == 1 ? "" : "s",
+                     all > listed ? fmt::format(", of which {} are listed", listed) : "");
 }
 
 /// A weight above the one from the data makes both the field and its predictions worse.

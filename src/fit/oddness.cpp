@@ -6,8 +6,6 @@
 namespace adhex::fit {
 namespace {
 
-/// Noise may cause this many of its own deviations.
-constexpr double most_by_noise = 5;
 /// A normal distribution's deviation over its median absolute value.
 constexpr double deviation_per_median = 1.4826;
 /// Tissue may cause this many deviations of the neighbours' residuals, and never more than the time

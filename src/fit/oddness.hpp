@@ -9,6 +9,9 @@
 
 namespace adhex::fit {
 
+/// Noise may cause this many of its own deviations.
+inline constexpr double most_by_noise = 5;
+
 /// For each point: how far its residual lies from its neighbours' median, over the most that noise
 /// or tissue could cause. Above 1 it is a wrong annotation. Unless the points are `whole`, some
 /// have been set aside, and neighbours that agree don't show that the tissue is even.

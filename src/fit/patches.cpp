@@ -115,10 +115,9 @@ void Patches::widen_to(double side) {
 }
 
 bool Patches::are_near(const Point& position) const {
-  const Index first =
-      patch_at({position[0] - side_ / 2, position[1] - side_ / 2, position[2] - side_ / 2}, side_);
+  const Index own = patch_at(position, side_);
   bool near = false;
-  Box{first, first + Index{2, 2, 2}}.for_each(
+  Box{own - Index{1, 1, 1}, own + Index{2, 2, 2}}.for_each(
       [&](Index place) { near = near || std::ranges::binary_search(places_, place); });
   return near;
 }

@@ -87,7 +87,11 @@ std::size_t most_set_aside(const model::Problem& problem) { return 32768 / probl
 // neighbours may lie on a scar which the fit has missed, and its score must show that.
 void Screening::keep_comparable(Residuals& points) {
   for (const Residual& point : points) {
-    if (!point.reached && !takes_no_part(point)) measure(point, std::nullopt);
+    if (point.reached || takes_no_part(point)) continue;
+    measure(point, std::nullopt);
+    sums_[unreached_w].add(point.weight);
+    sums_[unreached_wt].add(point.weight * point.recorded);
+    sums_[unreached_wtt].add(point.weight * point.recorded * point.recorded);
   }
   std::erase_if(points, is_incomparable);
 }
@@ -248,15 +252,26 @@ void Screening::add(const Screening& other) {
   for (std::size_t i = 0; i < sums; ++i) sums_[i].add(other.sums_[i]);
 }
 
-std::vector<std::uint64_t> Screening::set_aside() const {
-  std::vector<std::uint64_t> points;
+PointList Findings::left_out() const {
+  PointList points = set_aside;
+  if (has_unlisted) points.push_back(all_suspects);
+  return points;
+}
+
+bool Findings::leaves_out(const Residual& point) const {
+  return std::ranges::binary_search(set_aside, point.point) ||
+         (has_unlisted && !is_incomparable(point) && std::abs(point.value()) > most_by_noise * rms);
+}
+
+PointList Screening::set_aside() const {
+  PointList points;
   for (const Suspect& one : oddest_) points.push_back(one.point);
   std::ranges::sort(points);
   points.erase(std::unique(points.begin(), points.end()), points.end());
   return points;
 }
 
-Findings Screening::findings(double shift) const {
+Findings Screening::findings(double shift, double end) const {
   const auto sum = [this](Sum which) { return sums_[which].value(); };
   const auto shifted = [&](Sum product, Sum left, Sum right, Sum weight) {
     return sum(product) + shift * (sum(left) + sum(right) + shift * sum(weight));
@@ -264,7 +279,12 @@ Findings Screening::findings(double shift) const {
   Findings found{.set_aside = set_aside(),
                  .suspects = suspects_,
                  .count = sum(count),
-                 .unexplained = unexplained_};
+                 .unexplained = unexplained_,
+                 .has_unlisted = suspects_ > most_};
+  if (const double weight = sum(unreached_w); weight > 0) {
+    found.unreached_by = std::sqrt(
+        std::max((sum(unreached_wtt) - 2 * end * sum(unreached_wt)) / weight + end * end, 0.0));
+  }
   const auto of_waveforms = [&](std::size_t first, RawWaveforms& raw) {
     const auto of = [&](WaveformSum which) { return sums_[first + which].value(); };
     WaveformFindings own{of(values), of(stretch)};

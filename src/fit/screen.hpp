@@ -17,6 +17,7 @@
 
 #include "base/exact_sum.hpp"
 #include "fit/patches.hpp"
+#include "fit/set_aside.hpp"
 #include "fit/strays.hpp"
 #include "model/observables/sums.hpp"
 #include "model/problem.hpp"
@@ -34,7 +35,7 @@ inline bool sets_aside(const model::Beat& beat) {
   return beat.recording && beat.recording->screened;
 }
 
-/// The most points that a beat sets aside. Their list is part of each save.
+/// The most points in a beat's list of those that it sets aside, which is part of each save.
 std::size_t most_set_aside(const model::Problem& problem);
 
 inline bool takes_no_part(const model::Residual& point) {
@@ -87,13 +88,21 @@ struct Findings {
   RawWaveforms raw_traces;  ///< These two are empty in a save of 0.4.0.
   RawWaveforms raw_signals;
   Patches unexplained;
+  bool has_unlisted = false;  ///< Whether more points are set aside than `set_aside` has room for.
+  /// ms: the RMS time between the run's end and the recordings that no front has reached.
+  std::optional<double> unreached_by;
   ADHEX_FIELDS(set_aside, suspects, points, rms, spread, correlation, trace_correlation, unevenness,
-               count, trace_values, trace_stretch, signals, raw_traces, raw_signals, unexplained)
+               count, trace_values, trace_stretch, signals, raw_traces, raw_signals, unexplained,
+               has_unlisted, unreached_by)
   /// Smoothing would make white noise correlate.
   std::optional<double> signal_correlation() const {
     return raw_signals.correlation ? raw_signals.correlation : signals.correlation;
   }
   WaveformFindings traces() const { return {trace_values, trace_stretch, trace_correlation}; }
+  /// For a loss to leave out.
+  PointList left_out() const;
+  /// For a reader of the result, who knows one that is not listed only by its residual.
+  bool leaves_out(const model::Residual& point) const;
   double fitted() const { return count > 0 ? count : points; }
   bool operator==(const Findings&) const = default;
 };
@@ -123,9 +132,9 @@ class Screening {
 
   void add(const Screening& other);
 
-  std::vector<std::uint64_t> set_aside() const;
-  /// For residuals that are all greater by `shift` than those that were screened.
-  Findings findings(double shift) const;
+  /// For residuals that are all greater by `shift` than those that were screened. `end` is the
+  /// run's, on the recording's clock.
+  Findings findings(double shift, double end = 0) const;
 
  private:
   struct Suspect {
@@ -167,6 +176,9 @@ class Screening {
     tiled,  ///< The points that were screened in their tiles, and the sum of their tiles' usual
             ///< reach.
     tiled_reach,
+    unreached_w,
+    unreached_wt,
+    unreached_wtt,
     of_traces,  ///< Each has the sums of a WaveformSum.
     of_signals = of_traces + waveform_sums,
     sums = of_signals + waveform_sums
@@ -182,6 +194,7 @@ class Screening {
   void measure(const model::Residual& point, std::optional<double> around);
   void measure_sizes(std::span<const model::Residual> points);
   void keep_oddest();
+  PointList set_aside() const;
   std::size_t most_patches() const { return most_ / 32; }
 
   std::size_t most_ = 0;

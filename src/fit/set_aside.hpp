@@ -12,6 +12,9 @@ namespace adhex::fit {
 using PointList = std::vector<std::uint64_t>;
 
 inline constexpr std::uint64_t repolarisation_mark = std::uint64_t{1} << 63U;
+/// No point has this number. A beat with more suspects than a list has room for puts it there, and
+/// each block then also leaves out all that its own tiles find.
+inline constexpr std::uint64_t all_suspects = repolarisation_mark - 1;
 
 inline PointList joined_points(PointList of_activation, const PointList& of_repolarisation) {
   for (const std::uint64_t point : of_repolarisation)

@@ -81,6 +81,10 @@ class Block {
   Routine run(const Screen& op);
   std::vector<model::Residual> screened_points(const Screen& op, model::Output kind,
                                                const Box& box) const;
+  void screen_tile(const model::TimeLoss& loss, std::vector<model::Residual> points,
+                   fit::Screening& screening) const;
+  /// Has `loss` leave out a list as in fit/set_aside.hpp. `times` are as it reads them.
+  void set_aside(fit::PointList points, const Values& times, model::TimeLoss& loss) const;
   fit::Screening find_company(const Screen& op, model::Output kind) const;
   fit::Screening screen(const Screen& op, model::Output kind) const;
   void add_screening(const Screen& op, model::Output kind, std::vector<fit::Screening>& to) const;

@@ -206,10 +206,10 @@ Routine Block::run(const Restrict& op) {
 /// The pull on each owned cell's time, at this offset. A cell that no front reached has none.
 Routine Block::pull_on_cells(const Anchor& op, double offset, Values& pull) {
   model::TimeLoss loss(*problem_, op.beat, *cells_, outputs_->inputs(op.beat));
-  loss.set_aside(op.set_aside);
   const std::string name = model::activation_name(op.beat);
   Values times;
   co_await outputs_->read_for(loss, name, times);
+  set_aside(fit::points_of_kind(op.set_aside, model::Output::times), times, loss);
   pull = loss.pull(times, {offset}, op.total_weight);
   if (loss.reads_ghosts()) {
     co_await ghosts_->scatter_add(name, pull);

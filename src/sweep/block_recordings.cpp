@@ -174,7 +174,7 @@ Routine Block::run(const MeasureShared& op) {
   std::ranges::set_difference(loss.weighed_points(times), loss_of(!op.inside).weighed_points(times),
                               std::back_inserter(unshared));
   std::ranges::sort(unshared);
-  loss.set_aside(std::move(unshared));
+  set_aside(std::move(unshared), times, loss);
   add_sums(model::BeatSums{{.times = loss.sums(times, {op.offset})}}.list());
 }
 
@@ -198,10 +198,10 @@ Routine Block::run(const Weigh& op) {
   const int beat = op.of.beat;
   ghosts_->set_beat(beat);
   model::TimeLoss loss(*problem_, beat, *cells_, outputs_->inputs(beat), op.kind);
-  loss.set_aside(op.of.set_aside);
   const Names names = model::observable(op.kind).compared_names(problem_->beats[beat], beat);
   Values times;
   co_await outputs_->read_all_for(loss, names, times);
+  set_aside(op.of.set_aside, times, loss);
   Values weights =
       loss.weights_by_place(times, op.by_residual ? std::optional(op.of.offset) : std::nullopt);
   for (double& weight : weights) weight /= op.of.total_weight;

@@ -55,15 +55,51 @@ void take_off(double offset, std::vector<model::Residual>& points) {
   }
 }
 
+std::vector<model::Residual> fitted_points(const model::TimeLoss& loss, const Values& times,
+                                           double offset, const Box& box) {
+  auto points = loss.residuals(times, offset, box);
+  std::erase_if(points, fit::takes_no_part);
+  return points;
+}
+
 }  // namespace
 
-Routine Block::run(const SetAside& op) {
-  const auto set_aside = [&](model::Output kind) {
-    outputs_->time_loss(kind).set_aside(fit::points_of_kind(op.points, kind));
+void Block::screen_tile(const model::TimeLoss& loss, std::vector<model::Residual> points,
+                        fit::Screening& screening) const {
+  const bool are_cells = loss.has_a_point_for_each_cell();
+  if (!are_cells) model::join_pixels(points);
+  screening.screen_tile(std::move(points), fit::sets_aside(loss.beat()),
+                        are_cells ? std::optional(problem_->grid.spacing) : std::nullopt);
+}
+
+// The tiles' suspects follow from the times alone, so any epoch finds the same. They are found
+// twice, as in add_screening().
+void Block::set_aside(fit::PointList points, const Values& times, model::TimeLoss& loss) const {
+  const auto add_suspects = [&](fit::PointList all) {
+    for (const Box& tile : screening_tiles(cells_->owned())) {
+      fit::Screening screening(std::numeric_limits<std::size_t>::max(),
+                               loss.kind() != model::Output::times);
+      screen_tile(loss, fitted_points(loss, times, 0, tile), screening);
+      std::ranges::copy(screening.findings(0).set_aside, std::back_inserter(all));
+    }
+    std::ranges::sort(all);
+    return all;
   };
-  set_aside(model::Output::times);
+  if (!std::ranges::binary_search(points, fit::all_suspects))
+    return loss.set_aside(std::move(points));
+  fit::PointList all = add_suspects(points);
+  if (all != add_suspects(points)) model::throw_corrupted("screened points");
+  loss.set_aside(std::move(all));
+}
+
+Routine Block::run(const SetAside& op) {
+  const auto leave_out = [&](model::Output kind) {
+    set_aside(fit::points_of_kind(op.points, kind), outputs_->times(kind),
+              outputs_->time_loss(kind));
+  };
+  leave_out(model::Output::times);
   if (problem_->beats[passes_->beat()].has_recorded_repolarisation())
-    set_aside(model::Output::repolarisation);
+    leave_out(model::Output::repolarisation);
   co_return;
 }
 
@@ -120,8 +156,7 @@ Routine Block::run(const Screen& op) {
 std::vector<model::Residual> Block::screened_points(const Screen& op, model::Output kind,
                                                     const Box& box) const {
   const model::TimeLoss& loss = outputs_->time_loss(kind);
-  auto points = loss.residuals(outputs_->times(kind), loss.offset_in(op.alignment), box);
-  std::erase_if(points, fit::takes_no_part);
+  auto points = fitted_points(loss, outputs_->times(kind), loss.offset_in(op.alignment), box);
   kind == model::Output::times ? note_conductivity(*problem_, *cells_, registers_, points)
                                : take_off(loss.offset_in(op.alignment), points);
   return points;
@@ -147,16 +182,11 @@ fit::Screening Block::screen(const Screen& op, model::Output kind) const {
   const model::TimeLoss& loss = outputs_->time_loss(kind);
   const model::Beat& beat = problem_->beats[passes_->beat()];
   fit::Screening screening(fit::most_set_aside(*problem_), !of_activation);
-  std::optional<Point> spacing;
-  if (!loss.reads_ghosts() && !(of_activation && beat.recording && beat.recording->pixelated))
-    spacing = problem_->grid.spacing;
   const bool gathers = of_activation && fit::gathers(*problem_, beat);
   for (const Box& tile : screening_tiles(cells_->owned())) {
     auto points = screened_points(op, kind, tile);
     if (!points.empty()) plant_flip("flip-in-a-screened-point", {&points[0].weight, 1});
-    if (!spacing) model::join_pixels(points);
-    gathers ? screening.gather(std::move(points))
-            : screening.screen_tile(std::move(points), fit::sets_aside(beat), spacing);
+    gathers ? screening.gather(std::move(points)) : screen_tile(loss, std::move(points), screening);
   }
   if (!of_activation) return screening;
   for (const model::Output waves : {model::Output::traces, model::Output::signals}) {

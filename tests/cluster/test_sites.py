@@ -261,3 +261,22 @@ def test_a_found_front_that_enters_stays_once_it_is_pinned() -> None:
     (before,), (after,) = sources(first), sources(run(job))
     assert before["center"][0] < -2 * before["radius"]
     assert [after[key] for key in STIMULUS_KEYS] == [before[key] for key in STIMULUS_KEYS]
+
+
+@pytest.mark.parametrize(
+    ("true", "told"),
+    [((-2, 2.5, 0), (0.5, 2.5, 0)), ((-2, 2.5, 0), None), ((4, 5.2, 0), (4, 2.5, 0))],
+    ids=["by the edge", "found by the edge", "across the gap"],
+)
+def test_a_site_is_not_moved_to_pace_a_wall_that_has_no_points(true: Any, told: Any) -> None:
+    """A U, whose arms are open at the grid's edge. The recording is of the near arm alone."""
+    x, y, _ = np.indices((48, 40, 1))
+    near = y < 20
+    entering = {"speed": 0.4} if true[0] < 0 else {}
+    job = sheet(beat=[{"stimulus": [pace(true, **entering)]}])
+    job["grid"]["mask"] = save(near)
+    times = activation(job) + np.random.default_rng(0).normal(0, 0.1, x.shape)
+    job = fit_to(times, {"stimulus": [pace(told)]} if told else {}, iterations=25)
+    job["grid"]["mask"] = save(near | (y > 20) | (x >= 40))
+    result = run(job | {"time": {"duration": 90}})
+    assert np.nanmin(result["times"][:20, 21:]) > np.nanmax(result["times"][:30, :20])

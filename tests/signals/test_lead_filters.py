@@ -113,3 +113,14 @@ def test_the_gradient_follows_the_filter_on_any_nodes(run, ecg, keys):
 def test_a_filter_that_can_not_be_is_refused(given, cause):
     with pytest.raises(adhex.BadInputError, match=cause):
         sheet(SITE, observed_signals=np.ones((12, 70)), signal_filter=given).check()
+
+
+@pytest.mark.parametrize(("every", "hertz"), [(4, 100), (8, 50), (2, 400)])
+def test_a_recording_is_filtered_first_and_thinned_after(run, every, hertz):
+    time = {"duration": 70, "dt": 0.1, "trace_interval": 1}
+    ecg = run(sheet(SITE).replace(time=time)).signals()
+    keys = {"low_pass": hertz, "order": 4, "causal": True}
+    job = sheet(SITE, observed_signals=filtered(ecg, **keys)[:, ::every], signal_filter=keys)
+    result = run(job.replace(time=time | {"trace_interval": every}))
+    assert beat_of(result)["signal_rms"] < 1e-8
+    np.testing.assert_allclose(result.signals(), ecg[:, ::every], atol=1e-12 * abs(ecg).max())

@@ -25,7 +25,7 @@ fit::Tried on_own_points(const saves::Ending& search) {
 
 void add_set_aside(const saves::BeatState& beat, std::vector<std::uint64_t>& points) {
   if (const std::optional<fit::Findings>& found = beat.outcome.findings)
-    points.insert(points.end(), found->set_aside.begin(), found->set_aside.end());
+    std::ranges::copy(found->left_out(), std::back_inserter(points));
 }
 
 /// From a search's own points to those of `at`. Of the first unknown that is no fibre, if any.

@@ -67,8 +67,7 @@ kriging::Evidence evidence_of(const Result& result, int beat, const Canvases& ca
   for (const model::Residual& point : residuals) {
     (point.held_out ? evidence.held_out : evidence.points)
         .push_back({point.position, given.clock + point.recorded, point.weight,
-                    point.reached ? given.clock + point.simulated : NAN,
-                    std::ranges::binary_search(found.set_aside, point.point)});
+                    point.reached ? given.clock + point.simulated : NAN, found.leaves_out(point)});
   }
   const Canvas& times = canvases.at(model::activation_name(beat));
   for (const PacedTime& paced : result.job.provenance.paced_times) {

@@ -142,14 +142,14 @@ std::optional<std::string> residuals_csv(const Result& result, int beat, model::
   } else if (given.recording) {
     all = std::cmp_less_equal(given.recording->points, most_electrodes);
   }
-  const auto aside = [&](const Residual& point) {
+  const auto is_listed = [&](const Residual& point) {
     return std::ranges::binary_search(found->set_aside, point.point);
   };
   const double clock =
       kind == model::Output::times || given.shifts_repolarisation() ? given.clock : 0;
   const std::vector<Residual> points =
       residuals_of(result, beat, kind, canvases, threads,
-                   [&](const Residual& one) { return all || aside(one); });
+                   [&](const Residual& one) { return all || is_listed(one); });
 
   std::string text = electrodes ? "electrode" : "i,j,k";
   text += ",x,y,z,recorded,simulated,residual,weight,role\n";
@@ -157,7 +157,8 @@ std::optional<std::string> residuals_csv(const Result& result, int beat, model::
     const double simulated = point.reached ? point.simulated : NAN;
     text += fmt::format("{},{:.10g},{},{},{},{},{}\n", name_of(point, problem, electrodes),
                         fmt::join(point.position, ","), clock + point.recorded, clock + simulated,
-                        simulated - point.recorded, point.weight, role_of(point, aside(point)));
+                        simulated - point.recorded, point.weight,
+                        role_of(point, found->leaves_out(point)));
   }
   return text;
 }

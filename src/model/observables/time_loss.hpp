@@ -24,6 +24,9 @@ class TimeLoss final : public Loss {
   bool reads_ghosts() const override {
     return is_centred() || observation_ == Observation::electrodes;
   }
+  const Beat& beat() const { return beat_; }
+  Output kind() const { return kind_; }
+  bool has_a_point_for_each_cell() const { return !reads_ghosts() && pixels_ == nullptr; }
   /// What it adds to the simulated times.
   double offset_in(const Alignment& alignment) const { return is_shifted() ? alignment.offset : 0; }
   LossSums sums(const Values& times, const Alignment& alignment) const override;

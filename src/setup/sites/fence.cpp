@@ -12,9 +12,10 @@
 namespace adhex::setup {
 namespace {
 
-/// In the source's reaches. Tissue within each of these counts as joined if a way within twice as
-/// much leads there.
-constexpr std::array<double, 2> looked_at{1.5, 3};
+/// In the source's reaches. Tissue within each of these counts as joined if a way within `detour`
+/// times as much leads there.
+constexpr std::array looked_at{1.25, 1.6, 2.0, 2.5, 3.2, 4.0};
+constexpr double detour = 1.5;
 /// Likewise, the way along an edge may go this far in.
 constexpr double depth_at_edges = 2;
 /// In cells from the centre, which bounds the time that a wide sphere on a fine grid takes.
@@ -104,7 +105,7 @@ Fence fence_of(const model::Stimulus& source, const std::vector<TimedPoint>& poi
   for (const double reaches : looked_at) {
     Index around;
     for (int axis = 0; axis < 3; ++axis)
-      around[axis] = cells_along(axis, 2 * reaches * reach, grid);
+      around[axis] = cells_along(axis, detour * reaches * reach, grid);
     std::vector<Index> others =
         Pieces(grid, {middle - around, middle + around + Index{1, 1, 1}}, mask)
             .unwatched(source, points);
