@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "fit/recovery_searches.hpp"
+#include "model/numbers/math.hpp"
 
 namespace adhex::setup {
 namespace {
@@ -27,6 +28,20 @@ double blur(const std::list<BeatCutter>& beats, const Grid& grid) {
     if (!grid.thin(axis)) finest = std::min(finest, grid.spacing[axis]);
   }
   return std::isfinite(apart) && apart > 1.5 * finest ? blur_share * apart : 0;
+}
+
+/// In a volume, a spot costs the regulariser its area, and shifts a point's time by its width. So
+/// noise makes spots up to a size that goes with each point's share of the volume, however close
+/// the points lie on a surface.
+double blur_in_volume(const std::list<BeatCutter>& beats, const model::Problem& problem) {
+  constexpr double fewest_cells_for_a_point = 27;
+  std::uint64_t points = 0;
+  for (const BeatCutter& beat : beats) points = std::max(points, beat.times().count);
+  if (points == 0 || std::ranges::min(problem.grid.shape) == 1) return 0;
+  const double cells = static_cast<double>(tissue_cells(problem)) / static_cast<double>(points);
+  if (cells < fewest_cells_for_a_point) return 0;
+  const Point& spacing = problem.grid.spacing;
+  return blur_share * model::exp(model::log(cells * spacing[0] * spacing[1] * spacing[2]) / 3);
 }
 
 /// In the mean over the beats that have recorded times, or 0 if none has.
@@ -150,7 +165,7 @@ void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& jo
   settings.automatic = (settings.timed_beats > 0 || traced) && !file.fit.quadratic &&
                        settings.weight != 0 && settings.regions == 0;
   settings.weighs_traces = settings.automatic && traced;
-  if (settings.automatic) settings.blur = settings.grain;
+  if (settings.automatic) settings.blur = std::max(settings.grain, blur_in_volume(beats, job.problem));
 }
 
 }  // namespace adhex::setup
