@@ -28,6 +28,7 @@ enum class Concern : std::uint8_t {
   level_of_durations = 13,
   overhang = 14,
   error_bars = 15,
+  fast_patch = 16,
 };
 
 struct Verdict {

@@ -148,6 +148,7 @@ enum class FitCheck : std::uint8_t {
   overhangs = 5,
   none_left = 6,
   unexplained_patches = 7,
+  fast_patches = 8,
 };
 
 /// Lowers the trust where the result may have another cause than the tissue.

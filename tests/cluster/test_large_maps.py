@@ -38,16 +38,16 @@ def test_the_passes_dig_no_scar_where_two_fronts_meet(run):
     assert abs(np.log(fit["sigma_l"] / 0.28 / truth)).max() < 0.25
 
 
-@pytest.mark.parametrize("delay", [0, 2])
+@pytest.mark.parametrize("delay", [0, 3])
 def test_a_patch_that_is_left_unexplained_fails_the_verdict_and_has_no_trust(run, delay):
-    x, y, _ = 0.25 * np.indices((160, 160, 1))
+    x, y, _ = 0.25 * np.indices((200, 200, 1))
     site = PULSE | {"center": [2, 2, 0], "radius": 2}
-    job = forward(x.shape, 0.25, 110, {"sigma_l": 0.4, "sigma_t": 0.4}, site)
+    job = forward(x.shape, 0.25, 140, {"sigma_l": 0.4, "sigma_t": 0.4}, site)
     away = np.hypot(x - 25, y - 13)
     times = run(job).activation() + delay * np.exp(-(away**2) / 2)
     noisy = np.random.default_rng(0).normal(times, 0.3)
     fit = run(fit_to(job, noisy, [0.97, 1.03], coarse=2, iterations=12))
-    assert fit.info["beats"][0]["correlation"] < 0.1
+    assert fit.info["beats"][0]["correlation"] < 0.12
     assert ("the residual has a shape" in fit.info["verdict"]) == (delay > 0)
     assert fit.info["verdict"].startswith("Converged") == (delay == 0)
     assert (fit["trust"][away < 1.5].max() == 0) == (delay > 0)

@@ -12,7 +12,7 @@ struct NumberedCheck {
 };
 
 /// In the order in which they run.
-constexpr std::array<NumberedCheck, 7> checks{{
+constexpr std::array<NumberedCheck, 8> checks{{
     {FitCheck::rims, check_rims},
     {FitCheck::walls, check_walls},
     {FitCheck::rivals, try_rivals},
@@ -20,6 +20,7 @@ constexpr std::array<NumberedCheck, 7> checks{{
     {FitCheck::level_of_durations, check_level_of_durations},
     {FitCheck::overhangs, doubt_overhangs},
     {FitCheck::unexplained_patches, doubt_unexplained_patches},
+    {FitCheck::fast_patches, doubt_fast_patches},
 }};
 
 std::size_t checks_before(FitCheck check) {

@@ -24,6 +24,8 @@ Routine check_level_of_durations(const Fitted& fitted);
 Routine doubt_overhangs(const Fitted& fitted);
 /// Takes the trust near the patches of fit/patches.hpp.
 Routine doubt_unexplained_patches(const Fitted& fitted);
+/// Halves the trust round tissue that may stand for a site which the job lacks.
+Routine doubt_fast_patches(const Fitted& fitted);
 
 /// mm. A front's slowness as it comes to a wall is its mean over about this.
 inline constexpr double approach_width = 1;

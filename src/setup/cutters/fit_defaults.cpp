@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "fit/recovery_searches.hpp"
+#include "model/band/bound.hpp"
 #include "model/numbers/math.hpp"
 
 namespace adhex::setup {
@@ -165,7 +166,8 @@ void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& jo
   settings.automatic = (settings.timed_beats > 0 || traced) && !file.fit.quadratic &&
                        settings.weight != 0 && settings.regions == 0;
   settings.weighs_traces = settings.automatic && traced;
-  if (settings.automatic) settings.blur = std::max(settings.grain, blur_in_volume(beats, job.problem));
+  if (settings.automatic)
+    settings.blur = std::max(settings.grain, blur_in_volume(beats, job.problem));
 }
 
 }  // namespace adhex::setup
