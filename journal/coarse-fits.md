@@ -66,10 +66,37 @@ barely resolved front's speed depends more on the conductivity, so that the coar
 | the coarse grid's residuals over the exact ones | slab: RMS residual after passes 1, 2, 3 (noise 0.1998 ms) | sheet with a scar, well resolved |
 |---|---|---|
 | 1 | 0.271, 0.212, 0.2018 | 0.344, 0.208, 0.2016 |
-| 1.25 (taken) | 0.230, 0.2023, 0.2001 | 0.331, 0.2033, 0.2013 |
+| 1.25 (taken at first) | 0.230, 0.2023, 0.2001 | 0.331, 0.2033, 0.2013 |
 | 1.3 | 0.224, 0.2018, 0.2000 | 0.391, 0.2047, 0.2014 |
 
 That saves one pass in four. Estimating the factor from each pass would need sums over two passes' times, and was not tried.
+
+## Where fronts meet
+The anchoring corrects the coarse times, but not which front reaches a cell, and that [dug false scars](bugs/fullsize-1.md). To first order a grid slows a front as if
+the diffusivity were less by a fixed multiple of the squared spacing. That takes far more from the slow direction. So the coarse grid now adds 0.0168 times the membrane's
+fastest rate times the difference of the squared spacings, which is 0.016 S/m in the main job. The gradient is unchanged by a sum.
+
+| plane fronts at 0.5 mm over those at 0.125 mm, with 0.28 and 0.07 S/m, in eight directions | fibres along an axis | at 22 degrees | at 45 |
+|---|---|---|---|
+| nothing added | 0.84 to 0.93 | 0.86 to 0.93 | 0.87 to 0.91 |
+| 0.02 S/m | 0.94 to 0.98 | 0.94 to 0.99 | 0.94 to 0.99 |
+| 0.03 S/m | 0.97 to 1.05 | 0.96 to 1.04 | 0.96 to 1.05 |
+
+Only the spread matters, since a common factor moves no meeting. The constant was read from such runs of the default cell, and was not tried for others. Where `chi` or `cm` is a field,
+nothing is added. The coarse times then respond about as the exact ones do, so the factor above fell from 1.25 to 1.05.
+
+The tester's cure was to give no weight to coarse cells that the two grids reach from different sides. I built that too, at a cosine of 0.9; the commit "Keep the weight of coarse
+cells whose fronts differ" removes it. It stops the scar, but leaves the wedge unfitted, and drops true data at every meeting.
+
+| the case as a sheet | passes | their loss | the field's error, and its range |
+|---|---|---|---|
+| before (then 6 exact iterations) | 4 | 0.2816 | 0.047, 0.58 to 1.20 |
+| no weight in the wedge (then 3) | 2 | 0.2846 | 0.052, 0.83 to 1.29 |
+| **conductivity given back** | 2 | 0.2784 | 0.041, 0.83 to 1.19 |
+| both | 2 | 0.2785 | 0.041, 0.83 to 1.19 |
+| both, with a factor of 1.2 (then 3) | 2 | 0.2793 | 0.043, 0.83 to 1.20 |
+
+On a sheet of 96 mm with turning fibres, both together left an error of 0.028, against 0.025 with the conductivity alone.
 
 ## The coarse tissue
 Taking a coarse cell where any of its fine cells is tissue loses walls that lie within one layer, since an element needs two. Adding elements
