@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/planted.hpp"
 #include "halo/exchange.hpp"
 #include "model/watched.hpp"
 
@@ -64,7 +65,13 @@ Routine Stages::run_sharing(TeamOps ops, sweep::Totals& totals, int first_tick, 
     own.erase(split, own.end());
   }
   sweep::PackedTotals packed;
+  const model::Watched waiting("waiting ops", later);
+  for (const sweep::Op& op : later.front()) {
+    if (const auto* measure = std::get_if<sweep::Measure>(&op))
+      plant_flip_at("flip-in-a-waiting-op", &measure->alignment);
+  }
   co_await run_packed(std::move(ops), packed, first_tick);
+  waiting.check();
   if (!later.front().empty()) {
     const Bytes all = std::exchange(packed.share_totals, {});
     const std::size_t each = all.size() / teams_;

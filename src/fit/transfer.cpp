@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/planted.hpp"
+
 namespace adhex::fit {
 namespace {
 
@@ -36,7 +38,11 @@ Transfer::Transfer(const Cells& fine, const Grid& coarse, const Index& stride)
       places_[axis].push_back(
           {element - frame_.lo[axis], std::clamp(fraction, least_fraction, 1 - least_fraction)});
     }
+    tables_.add(places_[axis]);
   }
+  tables_.add_values(frame_);
+  tables_.parity = tables_.actual_parity();
+  plant_flip_at("flip-in-a-coarse-place", &places_[0].front().fraction);
 }
 
 /// Calls visit(place in an owned vector, place in the frame, share) for each cell's eight corners.
@@ -61,6 +67,7 @@ void Transfer::for_each_share(Visit visit) const {
             share(0, up[0]) * share(1, up[1]) * share(2, up[2]));
     }
   });
+  tables_.check();
 }
 
 Values Transfer::prolong(const Values& framed) const {

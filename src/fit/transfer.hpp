@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "grid/cells.hpp"
+#include "model/guarded.hpp"
 
 namespace adhex::fit {
 
@@ -19,9 +20,12 @@ class Transfer {
  public:
   /// `fine` must outlive it.
   Transfer(const Cells& fine, const Grid& coarse, const Index& stride);
+  Transfer(const Transfer&) = delete;
+  Transfer& operator=(const Transfer&) = delete;
 
   const Box& frame() const { return frame_; }
-  /// From a framed vector to an owned one, and the transpose.
+  /// From a framed vector to an owned one, and the transpose. Both throw halo::Corrupted if a bit
+  /// of its tables has flipped.
   Values prolong(const Values& framed) const;
   Values restrict(const Values& owned) const;
 
@@ -38,6 +42,7 @@ class Transfer {
   const Cells& fine_;
   Box frame_;
   std::array<std::vector<Place>, 3> places_;
+  model::Guarded tables_{"places on the coarse grid"};
 };
 
 }  // namespace adhex::fit

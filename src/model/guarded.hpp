@@ -29,6 +29,7 @@ struct Guarded {
   std::vector<std::span<const std::byte>> parts;
 
   void add(const auto& array) { add_bytes(std::as_bytes(std::span(array))); }
+  void add_values(const auto&... values) { (add(std::span(&values, 1)), ...); }
   void add_bytes(std::span<const std::byte> bytes);
 
   /// These three read all of it.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.hpp"
+#include "base/planted.hpp"
 #include "fit/coarse_grid.hpp"
 #include "fit/trust.hpp"
 #include "model/sources.hpp"
@@ -86,6 +87,18 @@ Outcome undisturbed(int iterations) {
 }
 
 constexpr int all_iterations = 8;
+
+TEST(CoarseFit, FindsAFlipInItsSumsOrInItsPlaces) {
+  const Digest calm = undisturbed(2).digest;
+  for (const auto& [flip, cause] : {std::pair{"flip-in-a-coarse-sum", "coarse sums"},
+                                    std::pair{"flip-in-a-coarse-place", "places on the coarse"}}) {
+    const PlantBug plant(flip, 1);
+    Rig rig(coarse_fit(2), 3);
+    rig.run();
+    EXPECT_EQ(rig.outcome.value().digest, calm);
+    EXPECT_NE(rig.troubles.at(0).cause.find(cause), std::string::npos) << rig.troubles[0].cause;
+  }
+}
 
 TEST(CoarseFit, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
   const Outcome expected = undisturbed(all_iterations);

@@ -239,6 +239,29 @@ TEST(Signals, AFlipInTheirArraysIsFound) {
   }
 }
 
+TEST(Signals, AFlipInTheCountOfTheirWaitingSamplesIsFound) {
+  const Digest calm = calm_digest(JobKind::gradient, 1);
+  Rig rig(job_with_signals(JobKind::gradient, 1, 14), 3);
+  sweep::round_observer() = [done = false](const sweep::ComputedRound& round) mutable {
+    if (round.round != 20 || std::exchange(done, true)) return;
+    const auto arrays = round.arrays();
+    const auto part = std::ranges::find(arrays, "signals' counts", &model::Guarded::name)->parts[0];
+    constexpr std::size_t is_cleared = 20;
+    const_cast<std::byte&>(part[is_cleared]) ^= std::byte{1};
+  };
+  EXPECT_EQ(final_digest(rig), calm);
+  sweep::round_observer() = {};
+  EXPECT_THAT(rig.troubles.at(0).cause, ::testing::HasSubstr("signals' counts"));
+}
+
+TEST(Signals, AFlipInTheOpsThatWaitForTheForwardPassIsFound) {
+  const Digest calm = calm_digest(JobKind::gradient, 1);
+  const PlantBug plant("flip-in-a-waiting-op");
+  Rig rig(job_with_signals(JobKind::gradient, 1, 14), 3);
+  EXPECT_EQ(final_digest(rig), calm);
+  EXPECT_THAT(rig.troubles.at(0).cause, ::testing::HasSubstr("waiting ops"));
+}
+
 TEST(Signals, AFlipInTheCopyOfTheirSeedsIsFound) {
   const Digest calm = calm_digest(JobKind::gradient, 1);
   const PlantBug plant("flip-in-an-electrodes-seed", 3);

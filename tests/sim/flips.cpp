@@ -14,7 +14,8 @@ bool is_value(std::string_view array, std::size_t part, std::size_t word, Parity
   if (array == "constants") return std::isnormal(std::bit_cast<double>(bits));
   if (array == "samples" || array == "seeds") return word % 3 != 0;
   if (array == "masses" || array == "accumulators") return part == 0;
-  constexpr std::array of_indices{"lists", "routes", "stimuli", "receivers", "checkpoints"};
+  constexpr std::array of_indices{"lists",     "routes",      "stimuli",
+                                  "receivers", "checkpoints", "signals' counts"};
   return std::ranges::count(of_indices, array) == 0;
 }
 

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "base/planted.hpp"
 #include "driver/measures.hpp"
 #include "driver/phases/signals.hpp"
 #include "fit/coarse_grid.hpp"
 #include "fit/passes.hpp"
 #include "fit/pooling.hpp"
+#include "model/watched.hpp"
 
 namespace adhex::driver {
 
@@ -84,7 +86,10 @@ Routine Search::evaluate_coarse(const fit::Request& request) {
     coarse.add_forward(beat, request.pass, anchor, ops);
     ops.insert(ops.end(), {sweep::Measure{}, sweep::OnGrid{false}});
     sweep::Totals measured;
+    const model::Watched of_earlier_beats("coarse sums", found);
+    plant_flip_at("flip-in-a-coarse-sum", &found.misfit);
     co_await runner.run(std::move(ops), measured);
+    of_earlier_beats.check();
     const auto sums = sums_of(measured, 0);
     const double offset = final_offset(beats[beat], sums);
     found.misfit += (sums.times.square.value() + offset * sums.times.residual.value()) / 2;

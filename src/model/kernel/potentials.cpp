@@ -57,7 +57,9 @@ std::vector<Guarded> Potentials::guarded() const {
   Guarded resting{"signals' arrays", parity_};
   resting.add(arrays_.span());
   resting.add(unit_rates_.span());  // An even number of equal values has no parity.
-  return {resting, fields_.guarded()};
+  Guarded counts{"signals' counts", counts_parity_};
+  counts.add_values(counts_);
+  return {resting, counts, fields_.guarded()};
 }
 
 Range Potentials::samples_of(Round round) const {
@@ -66,15 +68,15 @@ Range Potentials::samples_of(Round round) const {
 }
 
 double* Potentials::array_of(int sample, bool changes) {
-  const std::size_t number = (sample - held_.begin) * numbers_ + (changes ? 1 : 0);
-  ADHEX_CHECK(held_.contains(sample) && (number + 1) * rows_.size() <= arrays_.size());
+  const std::size_t number = (sample - counts_.held.begin) * counts_.numbers + (changes ? 1 : 0);
+  ADHEX_CHECK(counts_.held.contains(sample) && (number + 1) * rows_.size() <= arrays_.size());
   return arrays_.data() + number * rows_.size();
 }
 
 std::size_t Potentials::place_of(int sample, std::span<const Sample> list) const {
   const auto key = [](const Sample& one) { return std::pair(one.step, one.cell); };
   const std::pair wanted(sample * signals().stride,
-                         first_electrode_sample(problem_.beats[beat_], rows_.cells()));
+                         first_electrode_sample(problem_.beats[counts_.beat], rows_.cells()));
   const auto found = std::ranges::lower_bound(list, wanted, {}, key);
   ADHEX_CHECK(list.end() - found >= signals().electrodes() && key(*found) == wanted);
   return found - list.begin();
@@ -82,28 +84,30 @@ std::size_t Potentials::place_of(int sample, std::span<const Sample> list) const
 
 // A recomputation starts the beat too, so this leaves the arrays of a reverse pass alone.
 void Potentials::start(int beat) {
-  beat_ = beat;
-  is_cleared_ = false;
+  recount(counts_.beat, beat);
+  recount(counts_.is_cleared, 0);
 }
 
 // A line that is asleep at a sample is not written, and no line falls asleep again. So it is enough
 // to clear the arrays once.
 void Potentials::begin(Round round, const Selection& awake, std::vector<Sample>& samples,
                        bool tangent) {
-  if (!std::exchange(is_cleared_, true)) {
-    numbers_ = tangent ? 2 : 1;
+  if (counts_.is_cleared == 0) {
+    recount(counts_.is_cleared, 1);
+    recount(counts_.numbers, tangent ? 2 : 1);
     const std::size_t count =
         std::max<std::size_t>(resting_arrays(problem_, rows_.cells().owned_count(), rows_.size()),
-                              std::size_t{1} * numbers_ * most_samples_of_a_round(problem_));
+                              std::size_t{1} * counts_.numbers * most_samples_of_a_round(problem_));
     arrays_ = Pages();
     arrays_ = Pages(count * rows_.size());
     parity_ = 0;
-    held_ = {};
+    recount(counts_.held, {});
   }
   const Range fresh = samples_of(round);
-  listed_ = fresh.begin;
-  if ((held_.size() + fresh.size()) * rows_.size() > arrays_.size()) complete(awake, samples);
-  held_ = {held_.size() > 0 ? held_.begin : fresh.begin, fresh.end};
+  recount(counts_.listed, fresh.begin);
+  if ((counts_.held.size() + fresh.size()) * rows_.size() > arrays_.size())
+    complete(awake, samples);
+  recount(counts_.held, {counts_.held.size() > 0 ? counts_.held.begin : fresh.begin, fresh.end});
 }
 
 /// Writes the inflows of these lines into a sample's arrays, and returns the change of the parity.
@@ -118,7 +122,7 @@ Parity Potentials::store_inflows(InflowKernel kernel, const Arrays& arrays, cons
     const double* next = inflows;
     for (const Line& line : slice.lines_in(batch)) {
       double* const to = plane + line.at.here;
-      if (numbers_ == 1) {
+      if (counts_.numbers == 1) {
         replace_line(to, std::exchange(next, next + line_width), changes);
         continue;
       }
@@ -136,8 +140,8 @@ Parity Potentials::store_inflows(InflowKernel kernel, const Arrays& arrays, cons
 void Potentials::note(const Arrays& arrays, const Slice& slice, int step) {
   const Box owned = rows_.local(rows_.cells().owned());
   if (slice.x < owned.lo[0] || slice.x >= owned.hi[0]) return;
-  const std::size_t along_x = rows_.thin(0) ? 0 : numbers_ * slice.places;
-  const std::size_t along_y = std::size_t{4} * numbers_ * rows_.width();
+  const std::size_t along_x = rows_.thin(0) ? 0 : counts_.numbers * slice.places;
+  const std::size_t along_y = std::size_t{4} * counts_.numbers * rows_.width();
   double* const carries = scratch(Scratch::carries, along_x + along_y);
   Slice copy = slice;
   copy.x_carries = std::memcpy(carries, slice.x_carries, along_x * sizeof(double));
@@ -148,14 +152,15 @@ void Potentials::note(const Arrays& arrays, const Slice& slice, int step) {
   Arrays unscaled = arrays;
   unscaled.distinct_rates = unit_rates_.data();
   Progress progress;
-  merge_into(parity_, store_inflows(numbers_ == 1 ? arrays.inflows.forward : arrays.inflows.tangent,
-                                    unscaled, copy, {slice.visited.begin, slice.live.end}, progress,
-                                    step / signals().stride));
+  merge_into(parity_,
+             store_inflows(counts_.numbers == 1 ? arrays.inflows.forward : arrays.inflows.tangent,
+                           unscaled, copy, {slice.visited.begin, slice.live.end}, progress,
+                           step / signals().stride));
 }
 
 void Potentials::finish(Round round, const Selection& awake, std::vector<Sample>& samples,
                         std::vector<Sample>* tangents) {
-  const std::uint32_t first = first_electrode_sample(problem_.beats[beat_], rows_.cells());
+  const std::uint32_t first = first_electrode_sample(problem_.beats[counts_.beat], rows_.cells());
   const Range fresh = samples_of(round);
   for (std::vector<Sample>* list : {&samples, tangents}) {
     if (list == nullptr) continue;
@@ -169,11 +174,11 @@ void Potentials::finish(Round round, const Selection& awake, std::vector<Sample>
   if (tangents != nullptr) project(awake, true, *tangents);
   if (tangents != nullptr || round.first_step + round.steps == problem_.steps)
     complete(awake, samples);
-  listed_ = fresh.end;
+  recount(counts_.listed, fresh.end);
 }
 
 void Potentials::project(const Selection& awake, bool changes, std::span<Sample> list) {
-  in_groups(held_, [&](Range group) {
+  in_groups(counts_.held, [&](Range group) {
     std::vector<double*> arrays;
     for (int sample = group.begin; sample < group.end; ++sample)
       arrays.push_back(array_of(sample, changes));
@@ -186,22 +191,22 @@ void Potentials::project(const Selection& awake, bool changes, std::span<Sample>
         sums[at].add(-next->before);
         replace(next->after, sums[at].value(), changed);
       }
-      if (numbers_ == 1 && group.begin + i < listed_) completions_ ^= changed;
+      if (counts_.numbers == 1 && group.begin + i < counts_.listed) completions_ ^= changed;
     }
   });
 }
 
 void Potentials::complete(const Selection& awake, std::span<Sample> samples) {
-  if (!is_cleared_) return;
+  if (counts_.is_cleared == 0) return;
   project(awake, false, samples);
-  held_ = {};
+  recount(counts_.held, {});
 }
 
 void Potentials::start_adjoint(std::span<const Sample> seeds) {
   seeds_ = seeds;
-  held_ = {};
-  numbers_ = 1;
-  is_cleared_ = false;
+  recount(counts_.held, {});
+  recount(counts_.numbers, 1);
+  recount(counts_.is_cleared, 0);
   if (arrays_.size() > 0) return;
   arrays_ =
       Pages(resting_arrays(problem_, rows_.cells().owned_count(), rows_.size()) * rows_.size());
@@ -210,10 +215,11 @@ void Potentials::start_adjoint(std::span<const Sample> seeds) {
 // The lines that are awake now include those of all earlier samples.
 void Potentials::expand_seeds(Round round, const Selection& awake) {
   const Range needed = samples_of(round);
-  if (held_.contains(needed.begin) && held_.contains(needed.end - 1)) return;
-  held_ = {std::max(needed.end - static_cast<int>(arrays_.size() / rows_.size()), 0), needed.end};
+  if (counts_.held.contains(needed.begin) && counts_.held.contains(needed.end - 1)) return;
+  recount(counts_.held,
+          {std::max(needed.end - static_cast<int>(arrays_.size() / rows_.size()), 0), needed.end});
   const double factor = thin_factor(problem_.grid);
-  in_groups(held_, [&](Range group) {
+  in_groups(counts_.held, [&](Range group) {
     std::vector<double*> arrays;
     Values seeds(std::size_t{1} * signals().electrodes() * group.size());
     Parity of_seeds = 0;

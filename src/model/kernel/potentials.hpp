@@ -57,6 +57,14 @@ class Potentials {
   double* array_of(int sample, bool changes = false);
   /// The place of the first electrode's Sample, in a list that is sorted by step and cell.
   std::size_t place_of(int sample, std::span<const Sample> list) const;
+  /// Sets a member of `counts_`, and keeps their running parity.
+  template <class T>
+  void recount(T& member, std::type_identity_t<T> value) {
+    const auto bytes = std::as_bytes(std::span(&counts_, 1));
+    counts_parity_ ^= parity_of(bytes);
+    member = value;
+    counts_parity_ ^= parity_of(bytes);
+  }
   void project(const Selection& awake, bool changes, std::span<Sample> list);
   Parity store_inflows(InflowKernel kernel, const Arrays& arrays, const Slice& slice, Range lines,
                        Progress& progress, int sample);
@@ -67,13 +75,17 @@ class Potentials {
   LeadFields fields_;
   Pages unit_rates_;  ///< In place of Rates::distinct(), so that an inflow is -K v.
   Pages arrays_;
-  Parity parity_ = 0;       ///< Theirs.
-  Range held_;              ///< The samples that they are of.
-  int numbers_ = 1;         ///< The arrays of a sample: two in a tangent pass.
-  int listed_ = 0;          ///< The samples of the rounds that have ended.
+  Parity parity_ = 0;  ///< Theirs.
+  /// What those arrays hold. Only recount() changes it.
+  struct Counts {
+    Range held;       ///< The samples that they are of.
+    int numbers = 1;  ///< The arrays of a sample: two in a tangent pass.
+    int listed = 0;   ///< The samples of the rounds that have ended.
+    int beat = 0;
+    int is_cleared = 0;  ///< A bool would leave bytes that have no value.
+  } counts_;
+  Parity counts_parity_ = parity_of(std::as_bytes(std::span(&counts_, 1)));
   Parity completions_ = 0;  ///< See Stepper::take_completions().
-  bool is_cleared_ = false;
-  int beat_ = 0;
   std::span<const Sample> seeds_;
 };
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "grid/cells.hpp"
+#include "model/guarded.hpp"
 #include "model/stencil/stretch.hpp"
 
 namespace adhex::model::stencil {
@@ -87,6 +88,13 @@ class Layout {
         piece.lo[along] = piece.hi[along];
       }
     });
+  }
+
+  /// Adds all its numbers, which never change.
+  void add_to(Guarded& guarded) const {
+    guarded.add(boxes_);
+    guarded.add(extents_);
+    guarded.add_values(axes_, corner_, row_, reach_, plane_, plane_reach_, planes_);
   }
 
  private:

@@ -62,6 +62,11 @@ StencilStepper::StencilStepper(const EquationInfo& info, const Kernels& kernels,
   constants_.parity = constants_.actual_parity();
   for (int left = 0; left <= problem.round_steps; ++left)
     live_.push_back(layout_.live(cells, left));
+  lists_.add(taps_);
+  layout_.add_to(lists_);
+  for (const std::vector<std::uint8_t>& live : live_) lists_.add(live);
+  lists_.add_values(wanted_, tape_lines_);
+  lists_.parity = lists_.actual_parity();
 }
 
 StepperMemory StencilStepper::memory(const EquationInfo& info, const Kernels& kernels,
@@ -298,7 +303,8 @@ std::vector<Guarded> StencilStepper::guarded() const {
                            guarded_parameters(),
                            sources_.guarded(),
                            patches_.guarded(),
-                           constants_};
+                           constants_,
+                           lists_};
   if (cones_) all.push_back(cones_->guarded());
   return all;
 }

@@ -101,6 +101,7 @@ class StencilStepper final : public Stepper {
   std::uint64_t wanted_;
   std::ptrdiff_t tape_lines_;
   std::vector<std::ptrdiff_t> tape_starts_;  ///< Of a slot's steps, by how many are left after one.
+  Guarded lists_{"lists"};                   ///< The taps, the layout, and the other numbers above.
   Pages zeros_{group};
 
   int beat_ = 0;

@@ -341,6 +341,18 @@ class Acoustic {
   Cells cells_;
 };
 
+TEST(FlippedBits, AreFoundInAStencilsTapsAndLayout) {
+  Acoustic(2, true).gradient([](bool /*reverse*/, const Arrays& arrays) {
+    const auto lists = std::ranges::find(arrays, "lists", &Guarded::name);
+    ASSERT_NE(lists, arrays.end());
+    for (const auto& part : lists->parts) {
+      const_cast<std::byte&>(part.front()) ^= std::byte{1};
+      EXPECT_THROW(lists->check(), halo::Corrupted);
+      const_cast<std::byte&>(part.front()) ^= std::byte{1};
+    }
+  });
+}
+
 TEST(FlippedBits, AreFoundInAStencilModel) {
   std::mt19937_64 of_cones(5);
   std::mt19937_64 random(4);
