@@ -57,6 +57,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Fewer cells for hearts far from a fit, and for signals](fewer-cells.md)
 - [The core of the band, for the reverse pass](band-core.md)
 - [Why one full-size seed ran twice](kinks-in-large-runs.md)
+- [The band measures what it loses](measured-band.md)
 
 ## Ghosts, checkpoints and saves
 
@@ -115,6 +116,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [On Slurm, one srun and its pipes make a temporary cluster](slurm.md)
 - [A plain `run` keeps a fit's iterations](kept-progress.md)
 - [Six leads on last copies](last-copies.md)
+- [Who holds a saved piece](vouchers.md)
 
 ## The cluster
 
@@ -149,6 +151,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Job ids from the clock](ids-from-the-clock.md)
 - [Slurm's variables may be another job's](inherited-slurm-variables.md)
 - [A seat names its machine](seats-and-machines.md)
+- [Moves that cost no work, and saves on full disks](departures.md)
 
 ## Fits
 
@@ -180,6 +183,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [Sites from an ECG: many searches on travel times, and their mean](sites-from-an-ecg.md)
 - [A window is fitted, where few points lie at the edge](window-trial.md)
 - [One beat can't rule an anisotropy out](anisotropy-standing.md)
+- [Judging a fit by patch](patches.md)
 
 ## Files, the command and Python
 
@@ -203,6 +207,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [A researcher's own loop](python-loops.md)
 - [The job describes an input that adhex does not understand](described-inputs.md)
 - [What a job inherits from a fit, a mesh or an image](inherited-meanings.md)
+- [Which job it is, across releases](which-job.md)
 
 ## Runs of the main job
 
