@@ -29,7 +29,7 @@ A clock that shows no year from 2026 to 2050, or that is behind the last id, is 
 ## What it removed
 
 `had_archive`, `skip_ids_of_former_archive`, the margin `most_unknown_ids`, and the jump of every new leader whose archive fails (`make_next_id_safe`). A new leader of the same generation has no old disks, so a cluster that never restarts keeps short ids, whatever its archive does.
-The two sides of a fork no longer share ids either, since at most one of them has not restarted.
+The two sides of a fork no longer share ids either, since at most one of them has not restarted. That was wrong for empty disks until [admin-1](bugs/admin-1.md).
 
 ## Cost
 

@@ -23,7 +23,7 @@ Every doubt makes the hash differ, which costs a wait that `--name` ends.
 | `os::machine_identity` | It is made of IP addresses, which are what can't be trusted |
 | Trusting the address for seats of earlier releases | They name no machine, and that would keep the loss. Their disks and `--name` fill them, and the first restart records their machines |
 
-**Cost.** A replacement machine at a listed address needs `--name` if the cluster is down. The restart's message says so. Clones that share their hardware addresses too still pass for one machine.
+**Cost.** A replacement machine at a listed address needs `--name` if the cluster is down. The restart's message says so. Clones that share their hardware addresses too passed for one machine until [admin-10](bugs/admin-10.md).
 
 ## The guard's invariants
 

@@ -5,6 +5,8 @@
 #include "app/terminal.hpp"
 #include "client/archive_folder.hpp"
 #include "client/lasting_cluster.hpp"
+#include "etcd/folder.hpp"
+#include "os/mount_note.hpp"
 
 namespace adhex::app {
 namespace {
@@ -47,12 +49,15 @@ void note_risks(const os::ClusterConfig& cluster) {
     print_note("With one machine, nothing counts as saved until another joins.");
 }
 
+bool has_cluster(const ClusterOptions& options) {
+  return std::filesystem::exists(client::ClusterFolder{options.folder}.config());
+}
+
 /// Empty if none is given.
 std::string open_given_archive(const ClusterOptions& options) {
   if (!options.archive) return "";
   std::string location = client::open_cluster_archive(*options.archive, {});
-  const bool is_new = !std::filesystem::exists(client::ClusterFolder{options.folder}.config());
-  if (is_new && client::has_cluster_records(location, {})) {
+  if (!has_cluster(options) && client::has_cluster_records(location, {})) {
     print_note(
         "The archive has another cluster's jobs. This one takes none until you have run `adhex "
         "records restore --archive` on one of its keepers.");
@@ -69,6 +74,7 @@ void add_archive_option(const Command<ClusterOptions>& added) {
 
 void up(const ClusterOptions& options) {
   const std::string archive = open_given_archive(options);
+  const bool is_new = !has_cluster(options);
   client::LastingCluster::create(options.folder,
                                  options.nodes != 0 ? options.nodes : default_nodes);
   client::LastingCluster cluster(options.folder);
@@ -81,6 +87,7 @@ void up(const ClusterOptions& options) {
   if (options.zones != 0) cluster.set_zones(options.zones);
   if (options.notice) cluster.set_notice(*options.notice);
   cluster.resize(options.threads, options.memory);
+  if (is_new) etcd::Folder(cluster.folder().data(names.front())).note_first_start();
   for (const NodeName& name : names) cluster.start(name);
   cluster.wait_for_all();
   note_risks(cluster.config());
@@ -133,7 +140,7 @@ void init(const ClusterOptions& options) {
   std::transform(options.hosts.begin(), options.hosts.end(), nodes.begin(), node_on);
   os::ClusterConfig cluster = os::make_cluster(std::move(nodes), false);
   if (options.dns) cluster.dns = os::Address::parse(*options.dns).text();
-  cluster.archive = open_given_archive(options);
+  if (options.archive) os::give_archive(cluster, open_given_archive(options));
   os::write_config(file, cluster);
   os::write_config(for_clients, os::for_operator(cluster));
   note_risks(cluster);

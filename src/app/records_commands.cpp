@@ -84,7 +84,7 @@ void restore_from_archive(const RecordsOptions& options) {
   constexpr int reads_at_once = 16;
   const os::ClusterConfig cluster = os::read_config(options.cluster_file());
   if (cluster.archive.empty()) bad_input("{} names no archive", options.cluster_file().string());
-  const os::ArchiveReader reader(cluster.archive);
+  const os::ArchiveReader reader(cluster, options.data);
   const archive::Backup backup =
       archive::read_backup(reader, [](std::size_t count, const auto& work) {
         formats::parallel_for(count, reads_at_once, work);

@@ -179,9 +179,8 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, const
   control::NodeSettings node =
       node_settings(host, cluster, place.address, share_out(own.memory, place.data));
   node.zone = own.zone;
-  node.open_archive = os::real_archives(
-      host, os::archive_patience,
-      std::make_shared<os::MountNote>(place.data / "archive-mount", cluster.archive));
+  node.open_archive = os::real_archives(host, os::archive_patience,
+                                        std::make_shared<os::MountNote>(cluster, place.data));
   if (const auto job = os::keep_crash_note(place.data / "crash")) {
     spdlog::error("the last process of this node crashed in the code of job {}", *job);
     node.crash = {*job, host.random()};

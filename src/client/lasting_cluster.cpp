@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "os/caller.hpp"
+#include "os/mount_note.hpp"
 #include "protocol/job_calls.hpp"
 
 namespace adhex::client {
@@ -166,7 +167,7 @@ void LastingCluster::set_archive(const std::string& location) {
   const auto runs = [this](const os::ListedNode& node) { return running(node.name).has_value(); };
   if (std::ranges::any_of(config_.nodes, runs))
     bad_input("nodes take their archive as they start, so run `adhex cluster down` first");
-  edit_config([&] { config_.archive = location; });
+  edit_config([&] { os::give_archive(config_, location); });
 }
 
 NodeName LastingCluster::add_node() {

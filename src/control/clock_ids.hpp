@@ -1,6 +1,7 @@
 // Job ids from the clock. Records that restart from disks may be old copies, whose original went on
 // to give more ids, and nothing on the disks can show that. But a copy can't turn back the time. So
-// each restart notes the time as an id, and the next job's id is above that.
+// each restart notes the time as an id, and the next job's id is above that. A start on empty disks
+// counts as a restart, unless it is surely the cluster's first.
 //
 // The unit is so fine that neither jobs nor the random part of a jump ever outrun the clock.
 // See journal/ids-from-the-clock.md.

@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 constexpr int records_format = 1;
 constexpr int most_trash_folders = 100;
 constexpr std::string_view member_prefix = "member-";
+constexpr const char* first_start = "first-start";
 
 struct Envelope {
   int format = records_format;
@@ -205,6 +206,18 @@ void Folder::set_aside(const Copy& copy) const {
   if (fs::exists(name)) return;
   write_copy(name, copy);
   spdlog::warn("records: what this node had is kept as {}", name.native());
+}
+
+void Folder::note_first_start() const { os::write_file(file(first_start), ""); }
+
+bool Folder::is_first_start() const {
+  std::error_code unknown;
+  return fs::exists(file(first_start), unknown);
+}
+
+void Folder::end_first_start() const {
+  std::error_code stays;  // Beside records that are not the first generation's, it says nothing.
+  fs::remove(file(first_start), stays);
 }
 
 void Folder::write_roster(const std::string& name, const Roster& roster) const {

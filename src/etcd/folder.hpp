@@ -6,6 +6,7 @@
 //   set-aside/                    copies that have lost to another line of the records
 //   kept-member-...               says that the same befell that folder, which could not be read
 //   address                       the node's, for a backup to find the member
+//   first-start                   left by the command that has just made the cluster
 //   order, answer, backup         to and from the operator (see orders.hpp)
 //
 // A `copy`, `entered` or `known` of a newer format stays, and `copy-1` and so on stand in for it.
@@ -63,6 +64,11 @@ class Folder {
   std::filesystem::path aside(const Roster& roster) const;
   /// Of `life`, or of any if that is not known.
   bool has_set_aside(const ClusterLife& life = {}) const;
+  /// Empty folders look the same at a cluster's first start as after any later one. So only the
+  /// command that has made the cluster and starts it can say that no job has had an id yet.
+  void note_first_start() const;
+  bool is_first_start() const;
+  void end_first_start() const;
   void write_roster(const std::string& name, const Roster& roster) const;
   /// A crash leaves all of `member` or nothing.
   void remove(const std::filesystem::path& member) const;

@@ -68,8 +68,8 @@ NodeName source_among(const Reports& reports, const Report& best) {
 /// without the seat's disk counts among the bad disks.
 bool fills(const Report& report, const Seat& seat) {
   const Seat& own = report.seat;
-  if (own.node != seat.node) return own.machine == seat.machine && own.address == seat.address;
-  return own.disk == seat.disk || own.machine == seat.machine || report.is_named;
+  if (own.node != seat.node) return seat.is_on_machine_of(own) && own.address == seat.address;
+  return own.disk == seat.disk || seat.is_on_machine_of(own) || report.is_named;
 }
 
 /// A node that has named itself loses that name with its disk, so another may fill its seat.

@@ -32,6 +32,7 @@ struct GuardSettings {
   Origin origin;
   std::string address;
   std::uint64_t machine = 0;                     ///< See Seat.
+  std::uint64_t instance = 0;                    ///< Likewise.
   bool is_named = false;                         ///< See Report.
   Duration patience = std::chrono::seconds(10);  ///< With a silent keeper.
   /// Calls back once this node's member has synced all writes so far, and never if that fails.

@@ -316,9 +316,10 @@ void RealReplica::seed(Seed seed, std::function<void(bool)> done) {
       first.records.emplace_back(setback_prefix + std::to_string(roster.position.generation),
                                  seed == Seed::backup ? describe_replaced(*backup) : Bytes());
     }
-    if (!roster.is_first_generation()) note_restart(first);
+    if (!roster.is_first_generation() || !folder_.is_first_start()) note_restart(first);
     table->seed(first, roster,
                 [&] { return stopping_ || openings_ != opening || process_->exit_code(); });
+    folder_.end_first_start();
     return true;
   };
   background_.run(work, tell_outcome("seed the new generation", std::move(done)));

@@ -36,8 +36,15 @@ struct Seat {
   bool learner = false;  ///< Its member gets the records, and no write waits for it.
   /// See os::hardware_identity(). Releases up to 0.5.0 left it 0, which no machine has.
   std::uint64_t machine = 0;
-  ADHEX_FIELDS(node, address, life, disk, doomed, learner, machine)
+  /// See os::instance_identity(). Releases up to 0.6.0 left it 0, which no machine has.
+  std::uint64_t instance = 0;
+  ADHEX_FIELDS(node, address, life, disk, doomed, learner, machine, instance)
   bool operator==(const Seat&) const = default;
+
+  /// By all that this seat says of its machine.
+  bool is_on_machine_of(const Seat& other) const {
+    return machine == other.machine && (instance == 0 || instance == other.instance);
+  }
 
   /// Whether every write can count on its member's vote.
   bool votes() const { return !doomed && !learner; }

@@ -32,7 +32,9 @@ struct Place {
 /// The mount may go during the work, whose outcome then says nothing of the archive.
 void work_on_mount(const Callback& work, const Place& place) {
   if (!place.mount) return work();
-  place.mount->check(place.store->is_prepared(place.key));
+  const bool is_there = place.store->is_prepared(place.key);
+  const std::filesystem::path mount_point = place.mount->check(is_there);
+  if (is_there) place.mount->note(mount_point);
   try {
     work();
   } catch (const FileFailure&) {
@@ -245,15 +247,21 @@ OpenArchive real_archives(RealHost& host, Duration patience,
   };
 }
 
+ArchiveReader::ArchiveReader(const ClusterConfig& cluster, const std::filesystem::path& data)
+    : ArchiveReader(cluster.archive) {
+  if (!is_bucket(location_)) mount_ = std::make_shared<MountNote>(cluster, data);
+}
+
 template <class Work>
 auto ArchiveReader::wait_for(Work work, bool may_be_absent, std::uint64_t bytes) const {
   using Found = std::invoke_result_t<Work, ObjectStore&, Callback>;
   const auto has_advanced = std::make_shared<std::atomic<bool>>();
-  std::packaged_task<Found()> task([=, store = store_] {
+  std::packaged_task<Found()> task([=, store = store_, mount = mount_] {
     // The last try must end before the wait below does, so that its error is told.
     const auto last_try = std::chrono::steady_clock::now() + archive_patience * 3 / 4;
     while (true) {
       try {
+        if (mount) mount->check(true);
         return work(*store, [&] { *has_advanced = true; });
       } catch (const FileFailure& failure) {
         if (failure.code() != EAGAIN || std::chrono::steady_clock::now() > last_try) throw;

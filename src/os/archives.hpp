@@ -34,6 +34,8 @@ class ArchiveReader final : public ArchiveContents {
   explicit ArchiveReader(
       std::string location, std::function<bool()> interrupted = [] { return false; })
       : location_(std::move(location)), interrupted_(std::move(interrupted)) {}
+  /// A cluster's archive, by the same evidence as the node whose folder is `data`.
+  ArchiveReader(const ClusterConfig& cluster, const std::filesystem::path& data);
 
   /// Makes the key's folder if need be, and lists it.
   std::vector<std::string> prepare(const std::string& key) const;
@@ -59,6 +61,7 @@ class ArchiveReader final : public ArchiveContents {
   std::string location_;
   std::function<bool()> interrupted_;
   std::shared_ptr<ObjectStore> store_ = open_store(location_);
+  std::shared_ptr<const MountNote> mount_;  ///< It may be null.
   bool skips_others_ = false;
 };
 

@@ -33,6 +33,7 @@ ClusterConfig for_client(ClusterConfig cluster, const Holder& holder) {
   cluster.authority.key.clear();
   cluster.etcd_authority = {};
   cluster.revoked_users.clear();
+  cluster.archive_mark.clear();
   return cluster;
 }
 

@@ -38,8 +38,9 @@ struct ClusterConfig {
   Duration silence = std::chrono::seconds(2);  ///< The failure detector's limit.
   std::optional<Duration> forget_after;  ///< See control::NodeSettings, which has the default.
   std::vector<std::string> revoked_users;
-  std::string archive;  ///< Its location, if the cluster has one.
-  std::string dns;      ///< "name:port" of a DNS name that leads to some of the nodes, or empty.
+  std::string archive;       ///< Its location, if the cluster has one.
+  std::string archive_mark;  ///< The path of a file in the archive: see mount_note.hpp.
+  std::string dns;  ///< "name:port" of a DNS name that leads to some of the nodes, or empty.
 
   Credential authority;       ///< Its key is empty in a researcher's file.
   Credential etcd_authority;  ///< Signs etcd's certificates alone. Researchers have none of it.

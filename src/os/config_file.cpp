@@ -19,7 +19,7 @@ constexpr double most_silence = 3600;
 constexpr double least_until_forgotten = 600;
 constexpr double most_until_forgotten = 1e9;
 
-constexpr std::array<std::string_view, 15> known_keys = {"format",
+constexpr std::array<std::string_view, 16> known_keys = {"format",
                                                          "id",
                                                          "rehearsal",
                                                          "single_machine",
@@ -32,6 +32,7 @@ constexpr std::array<std::string_view, 15> known_keys = {"format",
                                                          "user",
                                                          "temporary",
                                                          "archive",
+                                                         "archive_mark",
                                                          "dns",
                                                          "forget_seconds"};
 
@@ -147,6 +148,8 @@ ClusterConfig parse_config(std::string_view text) {
     config.forget_after =
         read_seconds(file, "forget_seconds", least_until_forgotten, most_until_forgotten);
   if (file.contains("archive")) config.archive = read_archive(file);
+  if (file.contains("archive_mark"))
+    config.archive_mark = required<std::string>(file["archive_mark"], "archive_mark");
   if (file.contains("dns"))
     config.dns = Address::parse(required<std::string>(file["dns"], "dns")).text();
   config.revoked_users = list_of(file, "revoked_users", required<std::string>);
@@ -175,6 +178,8 @@ std::string format_config(const ClusterConfig& config) {
   if (config.forget_after)
     text += fmt::format("forget_seconds = {}\n", seconds(*config.forget_after));
   if (!config.archive.empty()) text += "archive = " + text_literal(config.archive) + '\n';
+  if (!config.archive_mark.empty())
+    text += "archive_mark = " + text_literal(config.archive_mark) + '\n';
   if (!config.dns.empty()) text += "dns = " + text_literal(config.dns) + '\n';
   return text + section("authority", config.authority) +
          section("etcd_authority", config.etcd_authority) +

@@ -3,19 +3,25 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 #include <ifaddrs.h>
+#include <linux/ethtool.h>
 #include <linux/fs.h>
+#include <linux/sockios.h>
+#include <net/if.h>
 #include <netinet/in.h>
 #include <netpacket/packet.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <asio/ip/address_v4.hpp>
 #include <asio/ip/host_name.hpp>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <set>
@@ -97,6 +103,35 @@ std::string installation_id() { return first_word_of("/etc/machine-id"); }
 
 std::string boot_id() { return first_word_of("/proc/sys/kernel/random/boot_id"); }
 
+bool is_card(const ifaddrs& entry) {
+  std::error_code unknown;
+  return fs::exists(fs::path("/sys/class/net") / entry.ifa_name / "device", unknown);
+}
+
+/// The hardware address that a card came with, whichever it has been given since. Empty if the card
+/// does not say.
+std::string permanent_address(const Descriptor& socket, const ifaddrs& card) {
+  constexpr std::uint32_t longest = 8;  // Longer ones, such as InfiniBand's, change at each boot.
+  const ethtool_perm_addr question{.cmd = ETHTOOL_GPERMADDR, .size = longest};
+  std::array<char, sizeof question + longest> exchange{};
+  std::memcpy(exchange.data(), &question, sizeof question);
+  ifreq request{};
+  std::string_view(card.ifa_name).copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_data = exchange.data();
+  if (::ioctl(socket.get(), SIOCETHTOOL, &request) != 0) return "";
+  return {exchange.begin() + sizeof question, exchange.end()};
+}
+
+/// The kernel gives a namespace's inode again once it has gone. Its cookie comes once in a boot,
+/// but needs Linux 5.14.
+std::string network_namespace(const Descriptor& socket) {
+  std::uint64_t cookie = 0;
+  socklen_t size = sizeof cookie;
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size);
+  std::error_code unknown;
+  return fmt::format("{} {}", cookie, fs::read_symlink("/proc/self/ns/net", unknown).native());
+}
+
 }  // namespace
 
 int usable_cores() {
@@ -145,10 +180,7 @@ std::uint64_t hardware_identity() {
     const auto* link = reinterpret_cast<const sockaddr_ll*>(entry.ifa_addr);
     // Longer addresses than the struct declares, such as InfiniBand's, change at each boot.
     if (link->sll_halen > sizeof link->sll_addr) return;
-    std::error_code unknown;
-    const bool is_card =
-        fs::exists(fs::path("/sys/class/net") / entry.ifa_name / "device", unknown);
-    (is_card ? cards : others)
+    (is_card(entry) ? cards : others)
         .insert(
             fmt::format("{:02x}", fmt::join(link->sll_addr, link->sll_addr + link->sll_halen, "")));
   });
@@ -157,6 +189,21 @@ std::uint64_t hardware_identity() {
     cards.insert({boot_id(), asio::ip::host_name()});
   }
   return checksum(fmt::format("{} {}", installation_id(), fmt::join(cards, " "))).low | 1;
+}
+
+/// The firmware's or the hypervisor's ids, as far as this user may read them, and what the cards
+/// came with. A container has no card, and is known by its network namespace.
+std::uint64_t instance_identity() {
+  const Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  std::set<std::string> parts;
+  for_each_address(AF_PACKET, [&](const ifaddrs& entry) {
+    if (is_card(entry)) parts.insert(permanent_address(socket, entry));
+  });
+  if (parts.empty()) parts.insert(network_namespace(socket));
+  for (const char* file : {"/sys/class/dmi/id/product_uuid", "/sys/class/dmi/id/board_asset_tag",
+                           "/sys/hypervisor/uuid"})
+    parts.insert(first_word_of(file));
+  return checksum(fmt::format("{}", fmt::join(parts, " "))).low | 1;
 }
 
 /// Clones of one image share their file system's own id. A project's quota is room of its own.

@@ -34,6 +34,10 @@ std::string machine_identity(const Address& own);
 /// now. It is never 0. Two machines must differ in it, so in doubt one machine may too.
 std::uint64_t hardware_identity();
 
+/// Likewise, but of what a clone does not get with a machine's disk and settings, which include its
+/// hardware addresses.
+std::uint64_t instance_identity();
+
 /// Equal for folders that draw on the same room, and only for those. 0 if that can't be told.
 std::uint64_t volume_identity(const std::filesystem::path& folder);
 

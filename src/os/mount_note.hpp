@@ -1,36 +1,46 @@
-// A node's note of the mount point below which it has seen its cluster's archive.
+// How a node knows that the path of its cluster's archive leads to that archive.
 //
-// While that mount is missing, the same path may lead to a copy of the archive or to an empty
-// folder, and no file in either can show that. A mount can't be copied. An archive that was
-// emptied, or moved to another server behind the same mount point, is still on its mount.
+// While a mount is missing, the same path may lead to a copy of the archive or to an empty folder.
+// So a node notes the mount point below which it has seen the archive. A mount can't be copied. An
+// archive that was emptied, or moved to another server behind the same mount point, is still on it.
+//
+// A node that has no note yet goes by the *mark*: an empty file that the command which gave the
+// cluster its archive has left there, and that cluster.toml names.
 #pragma once
 
 #include <filesystem>
 #include <mutex>
 
+#include "os/config.hpp"
+
 namespace adhex::os {
+
+/// Sets the cluster's archive, and marks it if it is a folder.
+void give_archive(ClusterConfig& cluster, const std::string& location);
 
 /// Any number of threads may call at once. A call blocks, and may hang with the archive.
 class MountNote {
  public:
-  MountNote(std::filesystem::path file, std::filesystem::path archive,
-            std::filesystem::path mount_table = "/proc/self/mountinfo")
-      : file_(std::move(file)),
-        archive_(std::move(archive)),
-        mount_table_(std::move(mount_table)) {}
+  /// `data` is the node's folder.
+  MountNote(const ClusterConfig& cluster, const std::filesystem::path& data,
+            std::filesystem::path mount_table = "/proc/self/mountinfo");
 
   const std::filesystem::path& archive() const { return archive_; }
 
-  /// Throws a Failure while the noted mount is missing. Otherwise, if the archive `is_there`, notes
-  /// its mount. A note that is damaged, or is of another path, counts for nothing.
-  void check(bool is_there);
+  /// Throws a Failure if the path leads elsewhere, and otherwise returns its mount point.
+  /// `is_there`: it leads to a folder that could pass for the archive. A note that is damaged
+  /// counts for nothing, and nor does a note or a mark of another path.
+  std::filesystem::path check(bool is_there) const;
+  /// The archive has been seen below this mount point. Its mark is made again if that has gone.
+  void note(const std::filesystem::path& mount_point);
 
  private:
   std::filesystem::path noted() const;
-  void note(const std::filesystem::path& mount_point);
+  bool lacks_mark() const;
 
   std::filesystem::path file_;
   std::filesystem::path archive_;
+  std::filesystem::path mark_;
   std::filesystem::path mount_table_;
   std::mutex writing_;
 };

@@ -5,6 +5,7 @@ import pickle
 import shutil
 import stat
 import tomllib
+from pathlib import Path
 
 import adhex as library
 import pytest
@@ -228,6 +229,46 @@ def test_old_disks_give_no_id_twice_once_their_archive_is_emptied(job, tmp_path)
         assert cluster.submit(other) != later
 
 
+def test_empty_disks_give_no_id_twice(job, tmp_path):
+    ids = []
+    for _ in range(3):
+        with lasting_cluster(tmp_path / "c", 1) as cluster:
+            ids.append(int(cluster.submit(job)))
+        shutil.rmtree(cluster.data("n0"))
+    assert 1 == ids[0] < ids[1] < ids[2]
+
+
+def test_new_nodes_take_no_other_folder_for_the_archive(job, tmp_path):
+    """As when they start before its mount is there."""
+    archive, server = tmp_path / "archive", tmp_path / "server"
+    with with_archive(tmp_path / "c", archive, nodes=1) as cluster:
+        made = cluster.submit(job)
+        digest = cluster.result(made, tmp_path / "before")["digest"]
+        catch_up(cluster)
+        lose_every_machine(cluster)
+    archive.rename(server)
+    (archive / "cluster").mkdir(parents=True, mode=0o700)
+    with lasting_cluster(tmp_path / "c", 1) as cluster:
+        wait_until(lambda: "mark" in str(cluster.json("status")["warnings"]))
+        cluster.run("submit", job, "--timeout", 1, code=1)
+        assert "without the archive's mark" in restore(cluster, code=2)["error"]
+        assert not list((archive / "cluster").iterdir())
+        shutil.rmtree(archive)
+        server.rename(archive)
+        restore(cluster)
+        assert cluster.result(made, tmp_path / "after")["digest"] == digest
+
+
+def test_a_restore_reads_nothing_below_its_nodes_missing_mount(job, tmp_path):
+    with with_archive(tmp_path / "c", tmp_path / "archive", nodes=1) as cluster:
+        cluster.result(cluster.submit(job), tmp_path / "out")
+        catch_up(cluster)
+    (cluster.data("n0") / "archive-mount").write_text(f"{tmp_path.resolve() / 'archive'}\n")
+    with lasting_cluster(tmp_path / "c", 1) as cluster:
+        assert "nothing is mounted" in restore(cluster, code=2)["error"]
+        assert not list((tmp_path / "archive/cluster").glob("*.restore"))
+
+
 def test_a_restore_lists_a_job_whose_id_the_backup_has_for_another(job, tmp_path):
     with lasting_cluster(tmp_path / "c", 1) as cluster:
         first = cluster.submit(job)
@@ -235,6 +276,7 @@ def test_a_restore_lists_a_job_whose_id_the_backup_has_for_another(job, tmp_path
         backup = tmp_path / "backup", "--data", cluster.data("n0")
         cluster.run("records", "backup", *backup)
     shutil.rmtree(cluster.data("n0") / "records")  # The cluster starts afresh.
+    cluster.count_from_one_again()
     with lasting_cluster(tmp_path / "c", 1) as cluster:
         assert cluster.submit(write_job(tmp_path / "other", seed=3)) == first
         restored = cluster.json("records", "restore", *backup, "--assume-ours")
@@ -333,7 +375,8 @@ def test_a_cluster_with_jobs_of_its_own_leaves_anothers_archive_alone(job, tmp_p
         cluster.result(cluster.submit(job), tmp_path / "ours/out")
         wait_until(lambda: "or of another" in cluster.run("status").stdout)
         assert "another cluster" in restore(cluster, code=2)["error"]
-    assert sorted(path for path in archive.rglob("*") if path.suffix != ".restore") == before
+    before.append(Path(tomllib.loads((tmp_path / "ours/cluster.toml").read_text())["archive_mark"]))
+    assert {path for path in archive.rglob("*") if path.suffix != ".restore"} == set(before)
 
 
 def test_bad_archives_and_commands_are_refused(shared_cluster, tmp_path):

@@ -92,6 +92,7 @@ def test_a_node_that_slept_through_a_fresh_start_forgets_its_jobs(tmp_path: Path
                 cluster.signal(node, number)
         for node in keepers:
             cluster.data(node).rename(tmp_path / f"{node}-before")
+        cluster.count_from_one_again()
         for node in keepers:
             cluster.restart(node)
         wait_until(lambda: cluster.count_up() == 3)

@@ -233,6 +233,7 @@ def test_a_future_takes_no_other_job_for_its_own(tmp_path: Path) -> None:
         pickled = pickle.dumps(old)
         lab.cut_power()
         shutil.rmtree(lab.data("n0"))
+        lab.count_from_one_again()
         lab.restart("n0")
         new = cluster.submit(tiny_job(kind="forward"), key="monday")
         new.wait()

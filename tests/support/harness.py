@@ -205,6 +205,11 @@ class LastingCluster:
                 self.signal(node, number)
         adhex("cluster", "down", "--dir", self.folder)
 
+    def count_from_one_again(self) -> None:
+        """At the next start on empty disks, as releases up to 0.6.0 did."""
+        (self.data("n0") / "records").mkdir(parents=True)
+        (self.data("n0") / "records/first-start").touch()
+
     def restart(self, node: str) -> None:
         adhex("cluster", "restart-node", node, "--dir", self.folder)
 

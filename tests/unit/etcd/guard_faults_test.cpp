@@ -36,6 +36,9 @@ class Faults {
     if (cluster_.begin() && cluster_.nodes[0].serves()) cluster_.nodes[0].replica->lead();
   }
 
+  /// After some power cuts, a new machine or a clone comes up in the place of a late one.
+  void use_stand_ins() { has_stand_ins_ = true; }
+
   Ending run() {
     for (int round = 0; round < 3; ++round) {
       spoiled_ = round == 0 ? bad_disks_ : 0;
@@ -73,9 +76,22 @@ class Faults {
   void cut_power(std::size_t index) {
     for (ModelNode& node : cluster_.nodes) ModelCluster::kill(node);
     spoil(cluster_.nodes[index], old_disks_[index]);
+    if (has_stand_ins_) stand_in_for(cluster_.nodes[random_.below(cluster_.nodes.size())]);
     for (ModelNode& node : cluster_.nodes) {
       if (random_.chance(0.7)) cluster_.start(node);
     }
+  }
+
+  /// It uses up no bad disk, since the late machine returns, unless the other has got a seat.
+  void stand_in_for(ModelNode& node) {
+    ModelCluster::kill(node);
+    const auto late = std::tuple(std::exchange(node.disk, {}), node.hardware, node.instance);
+    node.instance += 2;
+    if (random_.chance(0.5)) node.hardware += 2;
+    end_faults();
+    cluster_.world.run_for(random_.up_to(8s));
+    for (ModelNode& each : cluster_.nodes) ModelCluster::kill(each);
+    if (node.disk.entered.seats.empty()) std::tie(node.disk, node.hardware, node.instance) = late;
   }
 
   /// Two old disks that look sound are more than the guard promises to notice; two empty are not.
@@ -108,6 +124,7 @@ class Faults {
   sim::Random& random_;
   int bad_disks_;
   int spoiled_ = 0;
+  bool has_stand_ins_ = false;
   std::map<std::size_t, std::vector<ModelDisk>> old_disks_;
 };
 
@@ -137,6 +154,17 @@ TEST(GuardFaults, NorDoesItInTwoZones) {
   for (const std::uint64_t seed : seeds(15)) {
     Faults faults(seed, 1);
     faults.use_two_zones();
+    const Ending ending = faults.run();
+    EXPECT_TRUE(ending.right) << "seed " << seed;
+    EXPECT_TRUE(ending.served) << "seed " << seed;
+  }
+}
+
+TEST(GuardFaults, NorDoesItAmongNewMachinesAndClones) {
+  spdlog::set_level(spdlog::level::off);
+  for (const std::uint64_t seed : seeds(10)) {
+    Faults faults(seed, 1);
+    faults.use_stand_ins();
     const Ending ending = faults.run();
     EXPECT_TRUE(ending.right) << "seed " << seed;
     EXPECT_TRUE(ending.served) << "seed " << seed;

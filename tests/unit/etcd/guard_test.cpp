@@ -44,6 +44,7 @@ class GuardStory : public testing::Test {
   void move_to_machine_of(int index, int other) {
     node(index).address = node(other).address;
     node(index).hardware = node(other).hardware;
+    node(index).instance = node(other).instance;
   }
   /// Only n0 and n1 get the last writes. Then the power is cut, and n1 has an old disk.
   void leave_the_last_writes_to_n0(int size) {
@@ -114,6 +115,37 @@ TEST_F(GuardStory, NorDoesOneThatTakesTheNameWhichIsListedForThatAddress) {
   EXPECT_TRUE(cluster->takes_a_write());
 }
 
+TEST_F(GuardStory, NorDoesACloneWithThatKeepersHardwareAddresses) {
+  for (const int clone : {0, 3}) {  // It takes the listed name, or names itself.
+    leave_the_last_writes_to_n0(4);
+    const ModelDisk late = std::exchange(node(0).disk, {});
+    move_to_machine_of(clone, 0);
+    node(clone).instance += 2;
+    start({clone, 1, 2});
+    EXPECT_FALSE(cluster->takes_a_write());
+    kill({clone});
+    node(0).disk = late;
+    start({0});
+    EXPECT_TRUE(cluster->takes_a_write());
+    EXPECT_EQ(cluster->wrong_answers, 0);
+  }
+}
+
+TEST_F(GuardStory, SeatsThatNameNoInstanceStillBearAnEmptiedDisk) {
+  begin(3);
+  kill({1, 2});
+  empty({0});
+  pass(1s);
+  for (ModelNode& each : cluster->nodes) {
+    each.disk.edit_rosters([](Roster& roster) {
+      for (Seat& seat : roster.seats) seat.instance = 0;
+    });
+  }
+  start({0, 1, 2});
+  ASSERT_TRUE(cluster->takes_a_write(30s));
+  EXPECT_EQ(std::ranges::count(cluster->roster().seats, 0U, &Seat::instance), 0);
+}
+
 TEST_F(GuardStory, ANewMachineThatIsGivenAKeepersNameFillsItsSeat) {
   begin(3);
   empty({0});
@@ -127,6 +159,7 @@ TEST_F(GuardStory, ANewMachineThatIsGivenAKeepersNameFillsItsSeat) {
 TEST_F(GuardStory, AnotherNodeOfALateKeepersMachineDoesNotStandInForIt) {
   leave_the_last_writes_to_n0(4);
   node(3).hardware = node(0).hardware;
+  node(3).instance = node(0).instance;
   start({1, 2, 3});
   EXPECT_FALSE(cluster->takes_a_write());
 }

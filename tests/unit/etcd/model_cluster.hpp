@@ -41,6 +41,7 @@ struct ModelNode {
   bool has_notice = false;
   std::string address = fmt::format("{:@>4}", host.name());
   std::uint64_t hardware = checksum(host.name()).low | 1;
+  std::uint64_t instance = hardware;  ///< A clone has another.
   bool is_named = false;
 
   bool serves() const { return guard && !host.paused() && guard->is_keeper(); }
@@ -74,6 +75,7 @@ class ModelCluster {
                                          GuardSettings{.origin = origin_,
                                                        .address = node.address,
                                                        .machine = node.hardware,
+                                                       .instance = node.instance,
                                                        .is_named = node.is_named,
                                                        .catch_up = catch_up});
   }

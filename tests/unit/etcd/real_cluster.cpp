@@ -5,6 +5,7 @@
 #include <random>
 
 #include "control/stored.hpp"
+#include "etcd/folder.hpp"
 #include "os/process.hpp"
 
 namespace adhex::etcd::test {
@@ -40,6 +41,7 @@ RealCluster::Running::~Running() {
 RealCluster::RealCluster(int size, bool lone, int listed)
     : config(loopback_cluster(size, lone)), listed_(listed > 0 ? listed : size) {
   spdlog::set_level(spdlog::level::info);
+  Folder(data(0)).note_first_start();
   for (int index = 0; index < listed_; ++index) start(index);
 }
 

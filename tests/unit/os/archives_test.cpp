@@ -43,19 +43,20 @@ TEST(RealArchive, IsUsedAgainThoughOperationsStayHung) {
 }
 
 TEST(RealArchive, IsOutOfReachWhileItsMountIsMissing) {
-  const ClusterConfig cluster = test_cluster();
+  ClusterConfig cluster = test_cluster();
   Inbox<std::optional<ArchiveError>> errors;
   TestNode node(cluster, "a");
   const std::filesystem::path root = std::filesystem::canonical(node.folder());
   const std::filesystem::path location = root / "shared" / "archive";
   std::filesystem::create_directories(location / "key");
+  cluster.archive = location;
   // Each put is that of a new process, which has only the note.
   const auto put_with = [&](const std::string& mount_point, const std::string& server) {
     std::ofstream(root / "table") << "1 0 8:1 / / rw - ext4 /dev/sda1 rw\n"
                                   << fmt::format("2 1 0:9 / {}/{} rw - nfs {}:/lab rw\n",
                                                  root.native(), mount_point, server);
     std::unique_ptr<Archive> archive = node.on_host([&](RealHost& host) {
-      const auto note = std::make_shared<MountNote>(root / "note", location, root / "table");
+      const auto note = std::make_shared<MountNote>(cluster, root, root / "table");
       auto opened = real_archives(host, archive_patience, note)(location, "key");
       opened->put(server, {}, [&](const auto& error) { errors.put(error); });
       return opened;
@@ -67,10 +68,21 @@ TEST(RealArchive, IsOutOfReachWhileItsMountIsMissing) {
   };
   EXPECT_EQ(put_with("other", "before-any-mount"), "");
   EXPECT_EQ(put_with("shared", "first"), "");
-  EXPECT_TRUE(put_with("shared-2", "unmounted").ends_with((root / "note").native()));
+  EXPECT_TRUE(put_with("shared-2", "unmounted").ends_with((root / "archive-mount").native()));
   EXPECT_EQ(put_with("shared", "moved"), "");
-  std::filesystem::remove(root / "note");
+  std::filesystem::remove(root / "archive-mount");
   EXPECT_EQ(put_with("other", "left-for-good"), "");
+
+  // A node that has no note goes by the mark, which those with a note keep in place.
+  give_archive(cluster, location);
+  std::filesystem::remove(root / "archive-mount");
+  std::filesystem::remove(cluster.archive_mark);
+  EXPECT_TRUE(put_with("other", "below-a-late-mount").ends_with(cluster.archive_mark));
+  give_archive(cluster, location);
+  EXPECT_EQ(put_with("shared", "mounted"), "");
+  std::filesystem::remove(cluster.archive_mark);
+  EXPECT_EQ(put_with("shared", "emptied"), "");
+  EXPECT_TRUE(std::filesystem::exists(cluster.archive_mark));
 }
 
 TEST(S3Client, APackThatIsSentAgainAdvances) {

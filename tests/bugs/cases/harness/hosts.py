@@ -158,6 +158,9 @@ class Lab:
         for host in ["ca", "cb", *self.nodes]:
             self.add_host(host)
         self.init(self.file.parent)
+        # As `cluster up` does, so that the jobs are numbered from 1.
+        (self.data("h0") / "records").mkdir(parents=True)
+        (self.data("h0") / "records/first-start").touch()
 
     def init(self, folder):
         self.one("cluster", "init", "--hosts", ",".join(self.nodes), "--dir", folder)
