@@ -32,7 +32,7 @@ The records that a `restore` replaces are kept in `records/set-aside`. A node ca
 `store/backups` now copies each to two machines that stay, keepers first, before the node counts as drained or handed over. Test: `Repair.ADrainHandsOnTheBackupsThatWereSetAside`.
 
 Two cures were rejected. Holding the drain until the operator moves the files would stop unattended drains. Copying backups to every keeper all the time would bring back those that the operator has deleted.
-So backups are not repaired after a machine's death: they go if all their holders die.
+So backups are not repaired after a machine's death: they go if all their holders die. That was changed for [admin-13](bugs/admin-13.md).
 
 ## A step that was first seen with one copy: no fault
 

@@ -12,4 +12,4 @@
 
 **Cost.** During such a split `submit` waits, and `status` says why. A field is appended to the roster.
 
-**Left.** Such a `restore` exits with 0, and is undone if its node's disk is lost before the split heals. Nothing was saved by then.
+**Left.** Such a `restore` exits with 0, and is undone if its node's disk is lost before the split heals. Nothing was saved by then. See [admin-11](admin-11.md).

@@ -98,11 +98,13 @@ Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced,
     if (key.starts_with(setback_prefix) && !value.empty()) {
       auto unseen = from_record<ForgottenRecord>({key, value});  // By any leader.
       setback.naming.merge(unseen.naming);
+      setback.ranges.insert(setback.ranges.end(), unseen.ranges.begin(), unseen.ranges.end());
       setback.update_archive_folders(unseen.archive_folders);
       setback.revived.merge(unseen.revived);
     }
     if (key == keys::count) last_id = from_record<JobId>({key, value});
   }
+  setback.ranges.emplace_back(0, last_id);
   setback.naming.merge(forgotten.naming);
   setback.revived.merge(forgotten.revived);
   forgotten.update_archive_folders(setback.archive_folders);

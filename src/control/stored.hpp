@@ -241,8 +241,9 @@ bool is_upkeep(std::string_view key);
 
 Hash checksum_of(Job job);
 
-/// The value of a setback that replaces these records. Throws a Failure if it can't read them.
-/// Give the records that are `restored` only if those are of the same life, and earlier.
+/// The value of a setback that replaces these records. Throws a Failure if it can't read them. It
+/// is a ForgottenRecord, whose `ranges` cover the ids that they have given. Give the records that
+/// are `restored` only if those are of the same life, and earlier.
 Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced,
                    const std::vector<std::pair<std::string, Bytes>>& restored = {});
 

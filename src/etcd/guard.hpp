@@ -56,7 +56,8 @@ class Guard {
   Line line() const;
   bool follows(const Line& line) const;
 
-  /// Gets nothing once the ordered generation serves, or else the reason why it never will.
+  /// Gets nothing once the ordered generation serves, and no lost disk can bring back the one
+  /// before. Otherwise it gets the reason.
   using Obeyed = std::function<void(std::optional<Failure>)>;
   /// Gives the reason if it refuses at once, and then `obeyed` does not run.
   std::optional<Failure> obey(Override order, Obeyed obeyed = {});

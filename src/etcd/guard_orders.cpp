@@ -22,7 +22,8 @@ std::optional<Failure> Guard::obey(Override order, Obeyed obeyed) {
 
 void Guard::advance_order(Duration period) {
   const Reports reports = survey_.reports();
-  const Scene scene{host_.name(), settings_.origin, reports, is_keeper()};
+  const Scene scene{host_.name(), settings_.origin, reports, is_keeper(),
+                    unaware_keepers(life_.launch.roster, reports, view_, settings_.origin)};
   try {
     switch (obedience_->advance(scene, survey_.silent_for(Obedience::patience), period)) {
       case Obedience::Step::wait:

@@ -57,10 +57,7 @@ Obedience::Step Obedience::advance(const Scene& scene, const std::set<NodeName>&
                                    Duration period) {
   waited_ += period;
   if (phase_ == Phase::closing) return Step::wait;
-  if (phase_ == Phase::founding) {
-    const bool told = is_announced(scene) || waited_ > ending_limit;
-    return scene.is_keeper && told ? Step::conclude : Step::wait;
-  }
+  if (phase_ == Phase::founding) return confirm(scene);
   const bool all_heard = has_heard_all(scene, silent) || planted("order-asks-nobody");
   if (!is_alone(scene) || !all_heard) return Step::wait;
   return phase_ == Phase::asking ? ask(scene) : end(scene);
@@ -148,6 +145,17 @@ Obedience::Step Obedience::end(const Scene& scene) {
   if (is_closed_) check_witnesses(scene);
   begin(Phase::founding);
   return Step::found;
+}
+
+/// Keepers that have only noted the order would restart the old records if this disk were lost.
+Obedience::Step Obedience::confirm(const Scene& scene) const {
+  if (!scene.is_keeper || (!is_announced(scene) && waited_ <= ending_limit)) return Step::wait;
+  if (scene.unaware.empty()) return Step::conclude;
+  if (waited_ <= 3 * patience) return Step::wait;
+  fail(
+      "the records are replaced only on {}, since there is no answer from {} any more. That is "
+      "undone if its disk is lost before they are back, and `adhex status` warns until then",
+      scene.self, fmt::join(scene.unaware, ", "));
 }
 
 }  // namespace adhex::etcd

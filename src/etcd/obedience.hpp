@@ -46,6 +46,7 @@ class Obedience {
   bool is_alone(const Scene& scene) const;
   Step ask(const Scene& scene);
   Step end(const Scene& scene);
+  Step confirm(const Scene& scene) const;
   void begin(Phase phase);
 
   Override order_;

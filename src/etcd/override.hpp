@@ -33,6 +33,7 @@ struct Scene {
   const Origin& origin;
   const Reports& reports;
   bool is_keeper = false;
+  std::vector<NodeName> unaware;  ///< Of the node's generation: see unaware_keepers().
 
   const Report& own() const { return reports.at(self); }
   /// Those without which the records do not restart.

@@ -429,7 +429,7 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeJob& call) 
   queues::JobTable& job_table = context_.job_table;
   const bool removed =
       call.id > 0 && call.id <= job_table.last_id() && !job_table.kept().contains(call.id);
-  if (removed && call.action == Action::remove) {
+  if (removed && call.action == Action::remove && !job_table.forgotten().is_only_skipped(call.id)) {
     if (!job_table.forgotten().contains(call.id)) return JobSummary{call.id};
     if (!open.user.is_operator || call.seal != 0) {
       bad_input("only the operator can remove a forgotten job, by its id");

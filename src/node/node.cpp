@@ -25,7 +25,7 @@ class Node::Parts final : public control::LocalServices {
              std::bind_front(&Agent::fetch_view, &agent_),
              std::bind_front(&Agent::report_copies, &agent_),
              settings.archive.empty() ? store::Recall() : std::bind_front(&Agent::recall, &agent_),
-             [&records] { return records.health().keepers; }}),
+             [&records] { return records.health(); }}),
         porter_(host, store_, settings.open_archive) {
     forget_jobs();
     if (made_with_one_machine_) store_.set_made_with_one_machine();

@@ -53,7 +53,8 @@ Record Forgotten::add(const Record& setback, JobId known, JobId floor,
   const JobId number = control::keys::id_in(setback.key);
   control::ForgottenRecord replaced;
   if (!setback.value.empty()) replaced = control::from_record<control::ForgottenRecord>(setback);
-  const JobId last_replaced = replaced.naming.empty() ? 0 : *replaced.naming.rbegin();
+  JobId last_replaced = replaced.naming.empty() ? 0 : *replaced.naming.rbegin();
+  for (const auto& [before, last] : replaced.ranges) last_replaced = std::max(last_replaced, last);
   recorded_.ranges.emplace_back(
       known, jump_above(known, std::max({floor, number * ids_each, last_replaced})));
   recorded_.skipped = std::max(recorded_.skipped, static_cast<Epoch>(number) * epochs_each);

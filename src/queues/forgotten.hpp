@@ -38,6 +38,8 @@ class Forgotten {
   /// Ends every epoch of these records, and none that follows another setback.
   Epoch last_fence() const;
   bool contains(JobId id) const { return recorded_.contains(id); }
+  /// Whether a jump has passed this id, and nothing shows that any job has had it.
+  bool is_only_skipped(JobId id) const { return contains(id) && !noticed_.contains(id); }
   const control::ForgottenRecord& recorded() const { return recorded_; }
   /// Whether a setback is known to have brought this job back after its inputs were given up.
   bool was_removed(JobId id) const { return recorded_.removed.contains(id); }

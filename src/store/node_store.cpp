@@ -36,7 +36,7 @@ struct NodeStore::Parts {
         finder(host, local, peers, downloads, ring, leader.fetch_view),
         repair(host, local, peers, replicator, ring, leader.shortfall_changed),
         mender(host, local, std::bind_front(&Parts::obtain, this), leader.shortfall_changed),
-        backups(host, peers, ring, leader.keepers),
+        backups(host, peers, ring, leader.records),
         clients(host, store, leader) {
     local.watch_removals([this](const PieceId& id) {
       repair.forget(id);

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 
+#include "protocol/records.hpp"
 #include "protocol/view.hpp"
 #include "store/holdings.hpp"
 #include "store/shortfall.hpp"
@@ -35,7 +36,7 @@ struct LeaderCalls {
   FetchView fetch_view;
   Callback shortfall_changed = [] {};  ///< Or it may have. It must not call the store at once.
   Recall recall;                       ///< Empty if there is no archive.
-  std::function<std::vector<NodeName>()> keepers = [] { return std::vector<NodeName>(); };
+  std::function<RecordsHealth()> records = [] { return RecordsHealth(); };
 };
 
 class NodeStore final : public Pieces {

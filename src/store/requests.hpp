@@ -75,7 +75,7 @@ struct Read {
   };
 };
 
-/// I am leaving, so keep this backup of the records. Its parts come in order.
+/// Keep this backup of the records. Its parts come in order.
 struct HoldBackup {
   std::string name;
   std::uint64_t size = 0;  ///< Of the whole file.

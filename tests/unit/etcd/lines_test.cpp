@@ -1007,6 +1007,21 @@ TEST_F(Lines, ARestoreSavesNothingUntilAKeeperKnowsThatItWasFounded) {
   }
 }
 
+TEST_F(Lines, NorIsItConfirmedUntilThen) {
+  for (const bool heals : {false, true}) {
+    begin(3);
+    calm_down({0});
+    const Outcome outcome = give(0, cluster->contents());
+    ASSERT_TRUE(cluster->world.run_until([&] { return node(0).disk.entered.voters() == 1; }, 20s));
+    cut_off({"n1", "n2"});
+    pass(8s);
+    EXPECT_FALSE(outcome->has_value());
+    if (heals) cut_off({"n2"});
+    EXPECT_EQ(wait_for(outcome).starts_with("the records are replaced only on n0"), !heals);
+    EXPECT_EQ(wait_for(outcome).empty(), heals);
+  }
+}
+
 TEST_F(Lines, NorUntilTwoOfFiveKeepersKnow) {
   begin(8, 5);
   calm_down({0});
@@ -1078,7 +1093,8 @@ TEST_F(Lines, KeepersWaitForANodeThatIsCutOffAsItRestores) {
   cut_off({"n3"});
   kill({0, 1});
   start({0, 1, 2});
-  ASSERT_EQ(wait_for(outcome), "");
+  ASSERT_THAT(wait_for(outcome),
+              HasSubstr("replaced only on n3, since there is no answer from n0, n1"));
   pass(20s);
   EXPECT_FALSE(node(0).guard->is_keeper());
 }

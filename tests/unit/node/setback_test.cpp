@@ -104,6 +104,28 @@ class Setbacks : public ::testing::Test, public FakeCluster {
   int number_ = 0;
 };
 
+TEST_F(Setbacks, ARestoreJumpsAboveTheIdOfARemovedJobFromAClockThatWasAhead) {
+  const control::RecordTable earlier = backup();
+  calendar += 2h;
+  restart_from(backup());
+  const JobId last = run_short_job();
+  ask(alice, jobs::ChangeJob{last, Action::remove});
+  calendar -= 2h;
+  restore(earlier);
+  EXPECT_GT(run_short_job(), last);
+}
+
+TEST_F(Setbacks, AnIdThatWasOnlySkippedCannotBeRemoved) {
+  const control::RecordTable earlier = backup();
+  restart_from(earlier);
+  const JobId after_restart = run_short_job();
+  EXPECT_THROW(ask(admin, jobs::ChangeJob{after_restart / 10, Action::remove}), Failure);
+  restore(earlier);
+  EXPECT_THROW(ask(admin, jobs::ChangeJob{after_restart / 10, Action::remove}), Failure);
+  for (int times = 0; times < 2; ++times)
+    EXPECT_EQ(ask(admin, jobs::ChangeJob{after_restart, Action::remove}).id, after_restart);
+}
+
 TEST_F(Setbacks, IdsStayShortUnderNewLeadersUntilTheRecordsRestart) {
   EXPECT_EQ(run_short_job(), 1U);
   restart("n0");

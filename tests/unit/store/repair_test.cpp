@@ -136,6 +136,29 @@ TEST(Repair, ADrainHandsOnTheBackupsThatWereSetAside) {
     EXPECT_TRUE(cluster.disk(node).files[name].view() == backup.view()) << node;
 }
 
+TEST(Repair, BackupsOutlastKeepersThatAreReplacedInTurnUntilTheyAreDeleted) {
+  StoreCluster cluster("abcd");
+  const std::string name = "records/set-aside/1.bak";
+  const Bytes backup = some_bytes(chunk_size + 5);
+  const std::vector<NodeName> keepers{"n0", "n1", "n2"};
+  cluster.disk("n1").files[name] = backup;
+  cluster.records = {.keepers = keepers, .with_set_aside = keepers};
+  for (const NodeName& node : keepers) {
+    cluster.cut_power(node);
+    cluster.disk(node).files.clear();
+    ++std::ranges::find(cluster.view.members, node, &Member::name)->incarnation;
+    cluster.start(node);
+    cluster.world.run_for(1s);
+  }
+  for (const NodeName& node : keepers) {
+    EXPECT_TRUE(cluster.disk(node).files[name].view() == backup.view()) << node;
+    cluster.disk(node).files.erase(name);
+    cluster.world.run_for(10s);
+  }
+  for (const Member& member : cluster.view.members)
+    EXPECT_FALSE(cluster.disk(member.name).files.contains(name)) << member.name;
+}
+
 TEST(Repair, ADrainedNodeTakesNothingFromOneWithAnOlderView) {
   StoreCluster cluster("abc");
   const auto older = std::make_shared<View>(cluster.view);

@@ -48,7 +48,10 @@ struct StoreCluster {
               answer(jobs.contains({user.name, id}) ? std::optional(jobs[{user.name, id}])
                                                     : std::nullopt);
             },
-            [this](const auto& answer) { answer(view); }});
+            [this](const auto& answer) { answer(view); },
+            [] {},
+            {},
+            [this] { return records; }});
     announce(name, Member::State::up);
   }
 
@@ -117,6 +120,7 @@ struct StoreCluster {
   }
 
   sim::World world;
+  RecordsHealth records;
   View view{.term = 1};
   std::map<std::pair<std::string, JobId>, Job> jobs;  ///< For each user who may read it.
   std::map<NodeName, std::unique_ptr<NodeStore>> stores;
