@@ -103,6 +103,7 @@ void print_result(const formats::Result& result, const OutputOptions& output, bo
     rows.push_back({"misfit", fmt::format("{}", outcome.misfit)});
   add_speed_row(rows, result.job);
   if (!result.preview) add_checked_rows(rows, outcome);
+  if (!result.lacking.empty()) rows.push_back({"note", formats::lack_note(result)});
   rows.push_back({"written to", output.folder});
   print_table(rows);
 }

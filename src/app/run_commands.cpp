@@ -173,7 +173,7 @@ formats::Result run_reference(const RunOptions& options, const formats::JobFile&
   deliver_examined(options.output.folder, [&](const std::filesystem::path& place, bool doubted) {
     result = found;
     setup::examine_outcome(result, doubted);
-    result.predicted = formats::write_result_folder(place, result, options.output.format());
+    result = formats::write_result_folder(place, result, options.output.format());
   });
   return result;
 }

@@ -284,8 +284,7 @@ formats::Result Client::write_result(JobRef job, const std::filesystem::path& fo
                                      const Download& download) {
   formats::Result written;
   with_result(job, download, [&](formats::Result& result) {
-    result.predicted = formats::write_result_folder(folder, result, download.format, streams());
-    written = std::move(result);
+    written = formats::write_result_folder(folder, result, download.format, streams());
   });
   return written;
 }

@@ -88,9 +88,11 @@ struct JobRecord {
   /// By the latest submission with its key. Before format 8 only the job itself has that.
   std::optional<Accepted> accepted;
   bool lacks_result = false;  ///< It is done, but see queues/lost_results.hpp.
+  /// It was restored from the cluster's archive, and its arrays have yet to be read back.
+  bool awaits_recall = false;
   ADHEX_FIELDS(summary, token, steps, beats, bytes, stop, outputs, epoch, position, seconds,
                checksum, attended, abandoned, pause, keeps_job, archive, archive_news, numerics,
-               accepted, lacks_result)
+               accepted, lacks_result, awaits_recall)
 
   /// By its checksum, which shows nothing if another release made it.
   bool is_known_as(const Job& job) const;

@@ -55,6 +55,11 @@ class Files {
   Canvas create(const std::string& name, const Frame& frame) const {
     return writing_to(folder_, [&] { return create_array_file(path(), name, frame, format_); });
   }
+  void remove_array(const std::string& name) const {
+    for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(path()), {})) {
+      if (file.filename().string().starts_with(name + '.')) fs::remove(file);
+    }
+  }
   fs::path path() const { return draft_.path(); }
   const fs::path& folder() const { return folder_; }
   ArrayFormat format() const { return format_; }
@@ -83,9 +88,7 @@ void write_points(const Files& files, Result& result, int beat, Canvases& canvas
     if (holds_out_of_map(result, beat)) paint_held_out(result, beat, create(held_out), threads);
     add_predicted_map(result, beat, create, canvases, threads);
   } catch (const PieceLost& lost) {
-    for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(files.path()), {})) {
-      if (file.filename().string().starts_with(held_out + '.')) fs::remove(file);
-    }
+    files.remove_array(held_out);
     note_lost_points(result, beat, lost);
   }
 }
@@ -98,6 +101,7 @@ Canvases write_arrays(const Files& files, Result& result, int threads) {
                  canvases);
   }
   assemble(result, canvases, threads);
+  for (const std::string& name : result.lacking) files.remove_array(name);
   for (int beat = 0; beat < std::ssize(result.outcome.beats); ++beat) {
     write_points(files, result, beat, canvases, threads);
     if (files.format() == ArrayFormat::vti && canvases.contains(model::frame_name(beat, 0)))
@@ -121,8 +125,8 @@ void write_own_folder(const fs::path& folder, const std::function<void(const fs:
   files.publish();
 }
 
-MapScores write_result_folder(const fs::path& folder, const Result& result, ArrayFormat format,
-                              int threads) {
+Result write_result_folder(const fs::path& folder, const Result& result, ArrayFormat format,
+                           int threads) {
   const Files files(folder, format);
   Result noted = result;
   Canvases canvases = write_arrays(files, noted, threads);
@@ -133,7 +137,7 @@ MapScores write_result_folder(const fs::path& folder, const Result& result, Arra
   files.write("report.html", report_html(noted, canvases, threads));
   canvases.clear();
   files.publish();
-  return noted.predicted;
+  return noted;
 }
 
 /// An array's file has the same bytes whenever it is written.

@@ -52,6 +52,8 @@ struct Result {
   /// A running fit's fields: Outcome::outputs and history are set, and there is no digest to check.
   bool preview = false;
   std::set<int> unlisted;  ///< The beats whose recorded points were found to be lost.
+  std::set<std::string>
+      lacking;  ///< The arrays that are left out, since an input of theirs is lost.
   /// If it is set, other arrays are left out where that can be done.
   std::optional<std::set<std::string>> wanted;
   MapScores predicted;  ///< Known once the arrays are made.
@@ -65,6 +67,8 @@ struct ResultArray {
   std::vector<int> shape;
 };
 std::vector<ResultArray> arrays_of(const Result& result);
+/// For a result that has `lacking` arrays.
+std::string lack_note(const Result& result);
 
 enum class ArrayFormat : std::uint8_t { npy, nifti, hdf5, vti };
 
@@ -79,10 +83,11 @@ void check_result_folder(const std::filesystem::path& folder);
 void write_own_folder(const std::filesystem::path& folder,
                       const std::function<void(const std::filesystem::path&)>& fill);
 
-/// Never replaces anything. Throws Unwritable, or a refused Failure on a wrong digest. What only
-/// shows an input is left out if that input is lost.
-MapScores write_result_folder(const std::filesystem::path& folder, const Result& result,
-                              ArrayFormat format = ArrayFormat::npy, int threads = 0);
+/// Never replaces anything. Throws Unwritable, or a refused Failure on a wrong digest. What shows
+/// an input, or rests on one, is left out if that input is lost. Returns the result as it was
+/// written.
+Result write_result_folder(const std::filesystem::path& folder, const Result& result,
+                           ArrayFormat format = ArrayFormat::npy, int threads = 0);
 
 /// For a folder that was written earlier: the first array that it lacks, or that is not the
 /// result's, in words that can follow its name. This needs the arrays' room in the temporary

@@ -134,7 +134,7 @@ class Leader::Parts {
                    [&](const control::SpeedReport& report) { detector_.receive(report); },
                    [&](const control::CopyReport& report) {
                      copy_watch_.receive(report);
-                     second_copies_.receive(report);
+                     if (second_copies_.receive(report)) lost_results_.look_at_all_soon();
                    },
                    [&](const control::Call& call) { calls_.receive(from, call); },
                    [&](const control::Review& review) { answer(review); },

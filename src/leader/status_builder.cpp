@@ -236,6 +236,7 @@ std::vector<std::string> StatusBuilder::warnings() const {
   if (const auto few = too_few_machines()) warnings.push_back(*few);
   if (const auto lack = copy_watch_.warning()) warnings.push_back(*lack);
   if (const auto lack = copy_watch_.lack_of_room()) warnings.push_back(*lack);
+  std::ranges::move(lost_results_.warnings(), std::back_inserter(warnings));
   std::ranges::move(disk_doubts(members_), std::back_inserter(warnings));
   if (const std::string risk = records_.health().warning; !risk.empty()) warnings.push_back(risk);
   std::ranges::move(zone_warnings(members_.members(), records_.health()),

@@ -402,6 +402,12 @@ bool JobTable::set_lacks_result(JobId id, bool lacks) {
   return true;
 }
 
+void JobTable::note_recalled(JobId id) {
+  JobRecord& record = kept_.at(id);
+  if (check_items(id) && std::exchange(record.awaits_recall, false))
+    recorder_.change({{to_record(keys::of(keys::job, id), record)}});
+}
+
 void JobTable::note_archived(JobId id, const std::string& has, bool taken_up) {
   ArchiveNews& news = kept_.at(id).archive_news;
   news.has = has;

@@ -85,6 +85,7 @@ class JobTable {
   void accept(JobId id, const Accepted& doubts);
   /// Of a job that is done. Returns whether that is news.
   bool set_lacks_result(JobId id, bool lacks);
+  void note_recalled(JobId id);
   /// The job's archive `has` this state, and the job may have `taken_up` from it.
   void note_archived(JobId id, const std::string& has, bool taken_up);
   void warn_of_archive(JobId id, const std::string& warning);

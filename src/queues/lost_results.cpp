@@ -1,5 +1,6 @@
 #include "queues/lost_results.hpp"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -36,7 +37,22 @@ std::vector<PieceId> pieces_of(const control::ResultRecord& result) {
 LostResults::LostResults(Host& host, ResultReader& results, control::LocalServices& services,
                          JobTable& job_table)
     : host_(host), results_(results), services_(services), job_table_(job_table) {
+  for (const auto& [id, record] : job_table.kept()) {
+    if (record.lacks_result) lost_.insert(id);
+    if (record.awaits_recall) unrecalled_.insert(id);
+  }
   lifetime_.repeat(host, review_period, [this] { look_at_all_soon(); });
+  look_at_lost_after(0);
+}
+
+void LostResults::look_at_lost_after(JobId last) {
+  host_.after(settling_time, lifetime_.bind([this, last] {
+    std::erase_if(lost_, [this](JobId id) { return !job_table_.kept().contains(id); });
+    if (lost_.empty()) return look_at_lost_after(0);
+    const JobId id = *lost_.rbegin() > last ? *lost_.upper_bound(last) : *lost_.begin();
+    look(
+        id, [this, id] { look_at_lost_after(id); }, true);
+  }));
 }
 
 void LostResults::look_at_all_soon() {
@@ -50,7 +66,7 @@ void LostResults::look_at_all_soon() {
 
 void LostResults::look_after(JobId last) {
   const auto has_arrays = [this](const auto& kept) {
-    return kept.second.summary.state == JobState::done ||
+    return kept.second.summary.state == JobState::done || kept.second.awaits_recall ||
            (recall_ && kept.second.has_result_record());
   };
   const auto next =
@@ -64,8 +80,25 @@ void LostResults::look_after(JobId last) {
     const Duration rest = rest_between_jobs + std::exchange(pieces_asked_, 0) * rest_for_a_piece;
     host_.after(rest, lifetime_.bind([this, id] { look_after(id); }));
   });
+  if (next->second.awaits_recall) return bring_back(next->first, go_on);
   if (next->second.summary.state == JobState::done) return look(next->first, go_on);
   recall_(next->first, [go_on](bool /*is_all*/) { go_on(); });
+}
+
+/// Its inputs come too. If the archive fails, the next lap follows at once.
+void LostResults::bring_back(JobId id, const Callback& done) {
+  const std::function<void(bool)> recalled = lifetime_.bind([=, this](bool is_all) {
+    look_again_ = look_again_ || !is_all;
+    if (!is_all || !job_table_.kept().contains(id)) return done();
+    const Callback conclude = lifetime_.bind([=, this] {
+      if (job_table_.kept().contains(id)) job_table_.note_recalled(id);
+      unrecalled_.erase(id);
+      done();
+    });
+    job_table_.kept().at(id).summary.state == JobState::done ? look(id, conclude, true)
+                                                             : conclude();
+  });
+  recall_ ? recall_(id, recalled) : recalled(true);
 }
 
 void LostResults::look_at(JobId id, Callback done) {
@@ -85,8 +118,10 @@ void LostResults::look(JobId id, const Callback& done, bool has_recalled) {
     // A search that a silent node leaves open changes neither verdict.
     const bool is_lost = status == store::Fetched::Status::lost;
     if (status != store::Fetched::Status::unreachable && job_table_.kept().contains(id) &&
-        job_table_.set_lacks_result(id, is_lost) && is_lost)
-      spdlog::error("no machine has a part of the result of job {}", id);
+        job_table_.set_lacks_result(id, is_lost)) {
+      is_lost ? void(lost_.insert(id)) : void(lost_.erase(id));
+      if (is_lost) spdlog::error("no machine has a part of the result of job {}", id);
+    }
     done();
   });
   results_.load(id, lifetime_.bind([=, this](const ResultReader::Loaded& loaded) {
@@ -101,6 +136,34 @@ void LostResults::look(JobId id, const Callback& done, bool has_recalled) {
       done();
     }
   }));
+}
+
+std::vector<std::string> LostResults::warnings() const {
+  constexpr std::size_t most_named = 10;
+  const auto still_kept = [this](const std::set<JobId>& ids) {
+    std::vector<JobId> kept;
+    std::ranges::copy_if(ids, std::back_inserter(kept),
+                         [this](JobId id) { return job_table_.kept().contains(id); });
+    return kept;
+  };
+  std::vector<std::string> warnings;
+  if (const std::size_t count = still_kept(unrecalled_).size(); count > 0) {
+    warnings.push_back(fmt::format(
+        "the arrays of up to {} restored jobs are only in the archive: keep that archive until "
+        "this warning has gone",
+        count));
+  }
+  if (std::vector<JobId> ids = still_kept(lost_); !ids.empty()) {
+    const std::size_t unnamed = ids.size() - std::min(ids.size(), most_named);
+    ids.resize(ids.size() - unnamed);
+    warnings.push_back(fmt::format(
+        "no machine has a part of the result of {} {}{}: bring back a disk that had it, or remove "
+        "{}",
+        ids.size() > 1 ? "the jobs" : "job", fmt::join(ids, ", "),
+        unnamed > 0 ? fmt::format(" and {} more", unnamed) : "",
+        ids.size() > 1 ? "those jobs" : "that job"));
+  }
+  return warnings;
 }
 
 JobSummary LostResults::correct(JobSummary summary) const {

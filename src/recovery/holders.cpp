@@ -25,17 +25,18 @@ void Holders::set_members(const std::vector<Member>& members) {
 }
 
 /// The counts only rise, so reports may come in any order.
-void Holders::receive(const control::CopyReport& report) {
+bool Holders::receive(const control::CopyReport& report) {
   const auto found = holders_.find(report.incarnation);
-  if (found == holders_.end()) return;
+  if (found == holders_.end()) return false;
   Holder& holder = found->second;
   const store::Lapses& lapses = report.shortfall.lapses;
   holder.has_reported = true;
   holder.lapses = std::max(holder.lapses, lapses.count);
   end_vouchers_of(holder, lapses.layout == layout_ ? lapses.unsafe : lapses.count);
-  if (report.shortfall.damaged <= holder.damaged) return;
+  if (report.shortfall.damaged <= holder.damaged) return false;
   holder.damaged = report.shortfall.damaged;
   doubt_copies_handed_on();
+  return true;
 }
 
 void Holders::end_vouchers_of(Holder& holder, std::uint64_t below) {

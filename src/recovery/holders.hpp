@@ -16,7 +16,8 @@ class Holders {
  public:
   /// Call it with every change of the members.
   void set_members(const std::vector<Member>& members);
-  void receive(const control::CopyReport& report);
+  /// Returns whether it tells of copies that were newly found damaged.
+  bool receive(const control::CopyReport& report);
 
   bool show_two_copies(const VoucherPair& pair) const;
   /// Whether both have told this leader of their lapses. Until then, an old voucher proves nothing.

@@ -37,7 +37,8 @@ class SecondCopies {
 
   /// Call it with every change of the members.
   void members_changed();
-  void receive(const control::CopyReport& report) { holders_.receive(report); }
+  /// See Holders.
+  bool receive(const control::CopyReport& report) { return holders_.receive(report); }
   /// From the job's driver.
   void take(JobId id, const ItemVouchers& vouchers);
   void begin_epoch(const placement::LiveJob& live);

@@ -220,6 +220,26 @@ TEST_F(ClusterArchives, JobsComeBackOnOtherMachines) {
   EXPECT_GE(fit.outcome().recoveries.at(0).saved.evaluation, 3);
 }
 
+TEST_F(ClusterArchives, StatusWarnsUntilRestoredResultsAreOnTheNodes) {
+  lose_a_fleet();
+  Fleet next(2, archive, 3);
+  next.restore();
+  const auto warns = [&] {
+    return testing::Value(next.status().warnings,
+                          testing::Contains(testing::HasSubstr("only in the archive")));
+  };
+  const auto has_result = [](SimNode& node) {
+    return std::ranges::any_of(node.host.disk().files, [](const auto& file) {
+      return file.first.find("precious-1-") != std::string::npos;
+    });
+  };
+  for (int tries = 0; warns(); ++tries) {
+    ASSERT_LT(tries, 600);
+    next.world.run_for(100ms);
+  }
+  EXPECT_GE(std::ranges::count_if(next.cluster.nodes(), has_result), 2);
+}
+
 TEST_F(ClusterArchives, AFitThatCannotBeUpgradedIsRefusedWithItsIteration) {
   lose_a_fleet();
   Fleet next(2, archive);

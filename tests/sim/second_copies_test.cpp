@@ -335,6 +335,8 @@ TEST_F(FourMachines, ALostResultShowsAsRefusedUntilACopyReturns) {
     return state() == JobState::refused;
   };
   ASSERT_TRUE(run_until(fetch, 30s));
+  const auto warns = Contains(HasSubstr("a part of the result of job 1"));
+  EXPECT_THAT(ask(jobs::GetCluster{}).warnings, warns);
 
   SimNode& silent = cluster.nodes().back();  // It is no keeper.
   cluster.kill(silent);
@@ -344,9 +346,11 @@ TEST_F(FourMachines, ALostResultShowsAsRefusedUntilACopyReturns) {
   cluster.start(leader);
   world.run_for(10s);
   EXPECT_EQ(state(), JobState::refused) << "under a new leader";
+  EXPECT_THAT(ask(jobs::GetCluster{}).warnings, warns);
   cluster.start(silent);
   for (const auto& [node, file] : copies) node->host.disk().files.insert(file);
   EXPECT_TRUE(run_until([&] { return state() == JobState::done; }, 15s));
+  EXPECT_THAT(ask(jobs::GetCluster{}).warnings, testing::Not(warns));
 }
 
 TEST_F(FourMachines, AFileThatHangsIsNamedAndHoldsNoOtherNodesDrain) {
@@ -414,6 +418,16 @@ TEST_F(TwoMachines, AWriteThatHangsHoldsNoResult) {
   finish_job();
   EXPECT_EQ(disk.stuck.size(), 1U);
   EXPECT_EQ(status().summary.state, JobState::done);
+}
+
+TEST_F(TwoMachines, StatusWarnsOfAResultAsSoonAsItsCopiesAreFoundDamaged) {
+  start_job();
+  finish_job();
+  world.run_for(10s);
+  world.call_and_wait("n0", Service::pieces, {"ann", true},
+                      encode(PieceRequest(GetPiece{damage("activation")})));
+  world.run_for(10s);
+  EXPECT_THAT(ask(jobs::GetCluster{}).warnings, Contains(HasSubstr("the result of job 1")));
 }
 
 TEST_F(TwoMachines, NoLaterStepIsShownOnceACheckpointIsFoundDamaged) {

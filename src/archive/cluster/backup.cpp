@@ -74,6 +74,15 @@ class FolderReader {
   StoredRecords end_without_packs_;
 };
 
+void mark_for_recall(JobId id, StoredRecords& records) {
+  const auto found = records.find(keys::of(keys::job, id));
+  if (found == records.end()) return;
+  auto record = control::from_record<control::JobRecord>({found->first, found->second});
+  if (!record.has_result_record()) return;
+  record.awaits_recall = true;
+  found->second = control::to_record({}, record).value;
+}
+
 std::uint64_t highest_term(const std::vector<std::string>& names) {
   std::uint64_t highest = 0;
   for (const std::string& name : names) {
@@ -157,6 +166,7 @@ Backup read_backup(const ArchiveContents& archive, const ForEach& for_each) {
   });
   for (Reading& job : jobs) {
     job.records.empty() ? void(backup.lacking.insert(job.id)) : void(++backup.jobs);
+    mark_for_recall(job.id, job.records);
     backup.records.merge(job.records);
     std::ranges::move(job.warnings, std::back_inserter(backup.warnings));
   }

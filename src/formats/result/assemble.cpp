@@ -1,5 +1,7 @@
 #include "formats/result/assemble.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 #include <mutex>
@@ -94,17 +96,9 @@ bool is_handed_on(const Result& result, const std::string& name) {
          std::ranges::count(result.outcome.outputs, name, &Output::name) == 0;
 }
 
-/// A lost input does not keep the outputs from their user.
-Values input_values(const Result& result, const std::string& name, std::uint32_t place,
-                    const Cells& cells) {
-  try {
-    return owned_values(result.input(name, place), cells, name);
-  } catch (const PieceLost&) {
-    return Values(cells.owned_count(), NAN);
-  }
-}
-
-Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id) {
+/// `lost` gets the canvases that could not be painted, since an input is lost.
+Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id,
+                      std::set<std::string>& lost) {
   const model::Problem& problem = result.job.problem;
   const Box box = problem.partition().box(id);
   trim_mappings();
@@ -124,7 +118,11 @@ Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id
   for (const auto& [name, canvas] : canvases) {
     if (std::ranges::count(velocities, name, &Velocity::name) > 0) continue;
     if (is_handed_on(result, name)) {
-      paint(canvas, problem, name, cells, input_values(result, name, place, cells));
+      try {
+        paint(canvas, problem, name, cells, owned_values(result.input(name, place), cells, name));
+      } catch (const PieceLost&) {
+        lost.insert(name);
+      }
       continue;
     }
     Values values =
@@ -137,10 +135,25 @@ Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id
   }
   for (const Velocity& velocity : velocities) {
     if (!canvases.contains(velocity.name)) continue;
-    paint(canvases.at(velocity.name), problem, velocity.output, cells,
-          speeds_of(velocity, result, place, cells, conductivities));
+    try {
+      paint(canvases.at(velocity.name), problem, velocity.output, cells,
+            speeds_of(velocity, result, place, cells, conductivities));
+    } catch (const PieceLost&) {
+      lost.insert(velocity.name);
+    }
   }
   return digest;
+}
+
+/// A lost input does not keep the outputs from their user, but no array is given in part.
+void leave_out(const std::set<std::string>& lost, Result& result, Canvases& canvases) {
+  for (const ResultArray& array : assembled_arrays(result)) {
+    if (std::ranges::find_first_of(array.outputs, lost) == array.outputs.end()) continue;
+    for (const std::string& output : array.outputs) canvases.erase(output);
+    result.lacking.insert(array.name);
+  }
+  result.outcome.saved = false;
+  result.notes.push_back(lack_note(result));
 }
 
 /// The record has its part of the digest, so the rest can be checked without it. A fit's has none,
@@ -194,6 +207,7 @@ std::vector<ResultArray> assembled_arrays(const Result& result) {
     arrays.push_back(
         {velocity.name, {velocity.name}, model::array_shape(result.job.problem, velocity.output)});
   }
+  std::erase_if(arrays, [&](const ResultArray& one) { return result.lacking.contains(one.name); });
   return arrays;
 }
 
@@ -239,18 +253,28 @@ Values owned_values(const Bytes& piece, const Cells& cells, const std::string& n
   return values_of(piece, cells.owned_count(), name);
 }
 
-void assemble(const Result& result, const Canvases& canvases, int threads) {
+std::string lack_note(const Result& result) {
+  return fmt::format("no machine has an input of this job any more, so this is left out: {}{}",
+                     fmt::join(result.lacking, ", "),
+                     lacks_tissue(result) ? ", and any predicted map" : "");
+}
+
+void assemble(Result& result, Canvases& canvases, int threads) {
   std::mutex mutex;
+  std::set<std::string> lost;
   Digest digest = result.outcome.digest_of_numbers();
   for (const auto& [output, part] : result.outcome.digests) {
     if (is_left_out(result, output)) digest.add(part);
   }
   const std::vector<BlockId> ids = painting_order(result.job.problem.partition(), canvases);
   parallel_for(ids.size(), threads, [&](std::size_t turn) {
-    const Digest part = assemble_block(result, canvases, ids[turn]);
+    std::set<std::string> lost_here;
+    const Digest part = assemble_block(result, canvases, ids[turn], lost_here);
     const std::lock_guard lock(mutex);
     digest.add(part);
+    lost.merge(lost_here);
   });
+  if (!lost.empty()) leave_out(lost, result, canvases);
   if (result.preview || digest == result.outcome.digest) return;
   refuse("the fetched arrays have the digest {}, but the job computed {}, so the result is refused",
          digest.sum.hex(), result.outcome.digest.sum.hex());

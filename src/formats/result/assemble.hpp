@@ -24,7 +24,8 @@ Frame frame_of(const model::Problem& problem, const ResultArray& array);
 void add_canvases(const ResultArray& array, const Canvas& canvas, Canvases& canvases);
 
 /// Fills the canvas of each output. Throws a refused Failure unless the digest is the Outcome's.
-void assemble(const Result& result, const Canvases& canvases, int threads);
+/// An array that rests on a lost input loses its canvases, and `result` notes that it is lacking.
+void assemble(Result& result, Canvases& canvases, int threads);
 
 /// The cells of the block at this place in Problem::blocks.
 Cells result_cells(const Result& result, std::uint32_t place);

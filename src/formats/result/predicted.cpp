@@ -124,10 +124,11 @@ class TissueReader {
     node.fitted = tissue_of(fitted);
   }
 
- private:
   /// The speed's square goes about as 1 over each of the last three.
   static constexpr std::array<std::string_view, 8> roles{"sigma_l", "sigma_t", "fibre_x", "fibre_y",
                                                          "fibre_z", "chi",     "cm",      "tau_in"};
+
+ private:
   static constexpr int first_fibre = 2;
   static constexpr int first_brake = 5;
 
@@ -185,10 +186,16 @@ std::vector<Node> nodes_of(const Result& result, int beat, const Canvases& canva
 
 }  // namespace
 
+bool lacks_tissue(const Result& result) {
+  return std::ranges::any_of(result.lacking, [](const std::string& name) {
+    return name == fit::fibres_name || std::ranges::count(TissueReader::roles, name) > 0;
+  });
+}
+
 std::vector<std::string> predicted_names(const Result& result, int beat) {
   const fit::Findings* found = findings_of(result, beat, model::Output::times);
-  if (found == nullptr || result.preview || !result.job.problem.beats[beat].recording ||
-      found->fitted() < kriging::fewest_points ||
+  if (found == nullptr || result.preview || lacks_tissue(result) ||
+      !result.job.problem.beats[beat].recording || found->fitted() < kriging::fewest_points ||
       std::ranges::count(result.outcome.outputs, model::activation_name(beat), &Output::name) == 0)
     return {};
   const std::string name = predicted_name(beat);

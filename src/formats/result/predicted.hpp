@@ -15,4 +15,7 @@ void add_predicted_map(Result& result, int beat,
                        const std::function<Canvas(const std::string& name)>& create,
                        Canvases& canvases, int threads);
 
+/// Whether a field that decides the speed is lacking, so that no map can be predicted.
+bool lacks_tissue(const Result& result);
+
 }  // namespace adhex::formats

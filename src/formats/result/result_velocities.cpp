@@ -60,11 +60,7 @@ Values speeds_of(const Velocity& velocity, const Result& result, std::uint32_t p
     const model::Parameter* parameter = parameter_named(result.job, name);
     if (parameter != nullptr && parameter->uniform)
       return Values(cells.owned_count(), *parameter->uniform);
-    try {
-      return owned_values(result.input(name, place), cells, name);
-    } catch (const PieceLost&) {
-      return Values(cells.owned_count(), NAN);
-    }
+    return owned_values(result.input(name, place), cells, name);
   };
   Values values = field(velocity.output == velocity.other ? velocity.own : velocity.output);
   if (velocity.table == nullptr || !velocity.table->feels_both()) {

@@ -151,7 +151,7 @@ void write_stored_inputs(const std::filesystem::path& folder, const Result& resu
   }
   if (problem.signals && !problem.signals->positions.empty())
     draft.write("positions.csv", positions_csv(problem.signals->positions));
-  const Result shown = with_inputs_as_outputs(result, others);
+  Result shown = with_inputs_as_outputs(result, others);
   Canvases canvases;
   for (const ResultArray& array : assembled_arrays(shown)) {
     const Frame frame = frame_of(problem, array);

@@ -1,8 +1,10 @@
 #include "formats/result_folder.hpp"
 
 #include <cmath>
+#include <fstream>
 
 #include "formats/inputs/volume.hpp"
+#include "formats/job/record.hpp"
 #include "formats/mapping.hpp"
 #include "formats/report/viewer.hpp"
 #include "formats/result/assemble.hpp"
@@ -118,6 +120,28 @@ TEST_F(ResultFolder, SwappedOrShortPiecesAreRefused) {
   EXPECT_THAT(failure(FailureKind::refused), HasSubstr("digest"));
   outputs[0].pop_back();
   EXPECT_THAT(failure(FailureKind::refused), HasSubstr("a piece of"));
+}
+
+TEST_F(ResultFolder, AFieldThatIsHandedOnIsLeftOutIfAPartOfItIsLost) {
+  using Json = nlohmann::json;
+  Json keys = recorded_keys(result.job);
+  keys["inputs"]["continued_fields"] = {"sigma_t"};
+  result.job.provenance.keys = keys.dump();
+  result.job.inputs["sigma_t"].resize(outputs.size());
+  result.outcome.saved = true;
+  result.input = [&, others = result.input](const std::string& name, std::uint32_t block) {
+    if (name != "sigma_t") return others(name, block);
+    if (block == 0) throw PieceLost("no machine has it");
+    return Bytes::adopt(outputs.at(block));
+  };
+  write_result_folder(out, result);
+  EXPECT_TRUE(fs::exists(out / "grad_sigma_l.npy"));
+  EXPECT_FALSE(fs::exists(out / "sigma_t.npy"));
+  const Json json = Json::parse(std::ifstream(out / "result.json"));
+  EXPECT_EQ(json["outputs"], Json({"activation_0", "grad_sigma_l"}));
+  EXPECT_EQ(json["saved"], false);
+  EXPECT_TRUE(json["notes"].back().get<std::string>().find("left out: sigma_t") !=
+              std::string::npos);
 }
 
 TEST_F(ResultFolder, AFailedFetchLeavesNothing) {
