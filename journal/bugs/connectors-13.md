@@ -8,6 +8,6 @@
 
 **Fix.** An assumed unit is marked as such. Whole numbers with no stated unit overrule no rate, and count samples if one is given.
 
-**Test.** `test_counted_samples_do_not_overrule_a_rate` in `tests/signals/test_described_keys.py`, and the case `counted_samples_overrule_the_rate`.
+**Test.** `test_counted_samples_do_not_overrule_a_rate` in `tests/signals/test_described_keys.py`, and the case `counted_samples_overrule_the_rate`. `test_so_must_that_of_an_attribute_also_of_traces` had asked for the bug: that 0, 1, 2, ... overrule `fs = 500`. It now asks that only of times in ms.
 
 **Cost.** None.

@@ -168,10 +168,26 @@ def declared(table: Mapping[str, Any], key: str) -> str | Input:
     options = _core.options_of(key, json.dumps(keys, default=str))
     if isinstance(data, str | PathLike):
         return fspath(data) + options
+    if isinstance(data, list | tuple) and not _is_plain(data):
+        raise BadInputError(
+            f"{key}.data is a list, in which arrays would lose their names, units and masks; join "
+            "them, as with pd.concat, xr.concat or np.ma.stack"
+        )
     given = taken(data, key)
     if isinstance(given, Earlier):
         raise BadInputError(f"{key}.data must be an array or a table, and not a result")
-    return replace(Described(given) if isinstance(given, np.ndarray) else given, options=options)
+    whole = Described(given) if isinstance(given, np.ndarray) else given
+    return replace(whole, options=whole.options + options)
+
+
+def _is_plain(value: Any) -> bool:
+    """Whether it holds numbers, and nothing that describes them."""
+    if isinstance(value, list | tuple):
+        return all(map(_is_plain, value))
+    if isinstance(value, int | float | np.generic) or type(value) in (np.ndarray, np.memmap):
+        return True
+    is_known = np.ma.isMaskedArray(value) or isinstance(value, Input)
+    return not is_known and isinstance(_described(value), np.ndarray)
 
 
 def _described(value: Any) -> NDArray[Any] | Described | Table:

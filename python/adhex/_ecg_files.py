@@ -63,7 +63,7 @@ def _in_mv(names: list[str], values: Array, units: list[str]) -> Array:
 def _read_table(file: Path, options: Namespace) -> Strip:
     keys = {"rate": options.rate, "in": options.unit, "gain": options.gain}
     described = "".join(f":{key}={value}" for key, value in keys.items() if value)
-    names, values, interval, notes = _core.read_leads(Path(f"{file}{described}"))
+    names, values, interval, notes = _core.read_leads(Path(f"{file}{described}"), lead_called)
     if interval is None:
         raise BadInputError(f"{file} has no column of times; give its --rate in Hz")
     rows, rate = np.reshape(values, (-1, len(names))), 1000 / interval

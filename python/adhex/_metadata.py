@@ -192,11 +192,8 @@ def others_of(value: Any) -> tuple[Axis, ...]:
         if not axes_of(value) and (rows := row_numbers(value)):
             own.append(rows)
         return (*levels_of(value.index, 0), *own)
-    # A level of repolarisation and a voltage's unit are all that an array's own name can say.
-    title = str(getattr(value, "name", ""))
-    unit = _core.voltage_unit_in(title)
-    said = {"level": _core.other_level_in(title), "named": unit and f"{title} ({unit})"}
-    return tuple(Axis(key, labels=[label]) for key, label in said.items() if label) + tuple(
+    level = _core.other_level_in(str(getattr(value, "name", "")))
+    return ((Axis("level", labels=[level]),) if level else ()) + tuple(
         (_axis_of_dataset("", one) if _is_h5py(one) else _axis(name, one))._replace(
             along=axes[0] if axes else None
         )
@@ -206,9 +203,12 @@ def others_of(value: Any) -> tuple[Axis, ...]:
 
 
 def remarks_of(value: Any) -> tuple[Remark, ...]:
-    """Its other attributes, and for an HDF5 dataset what stands in its groups."""
+    """Its name, its other attributes, and for an HDF5 dataset what stands in its groups."""
     may_be_stale = not _is_h5py(value) or fill_of(value)[0]
     remarks = _other_attributes(value, "", of_array=True)
+    own = "" if is_pandas(value) else str(getattr(value, "name", ""))
+    if _core.hints_in(own):
+        remarks.append(Remark(_core.own_name_key, texts=[own]))
     if _is_h5py(value) and value.name:
         path = PurePosixPath(value.name)
         used = [path.name, *path.parts, *(name for name, _, _ in _coordinates_of(value))]

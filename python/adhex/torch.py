@@ -8,6 +8,7 @@ from functools import reduce
 from typing import Any, NoReturn
 
 import torch
+from torch.fx._symbolic_trace import is_fx_tracing
 
 from ._cluster import Cluster
 from ._errors import BadInputError
@@ -192,4 +193,8 @@ class _Function:
 
 
 def _to_numpy(tensor: torch.Tensor) -> Any:
+    if is_fx_tracing():
+        raise NotImplementedError(
+            "torch.fx can't trace a function of adhex, whose result it would take for a constant"
+        )
     return tensor.detach().to("cpu", torch.float64).numpy()

@@ -280,7 +280,8 @@ void bind_inputs(py::module_& module) {
   module.def("copy_to_bytes", copy_to_bytes);
   module.def("axis_meaning", formats::axis_meaning);
   module.def("other_level_in", formats::other_level_in);
-  module.def("voltage_unit_in", formats::voltage_unit_in);
+  module.def("hints_in", formats::hints_in);
+  module.attr("own_name_key") = formats::own_name_key;
   module.def("is_read_elsewhere", formats::is_read_elsewhere);
   module.def("values_to_read", formats::values_to_read);
   module.def("options_of", options_of);
@@ -291,8 +292,9 @@ void bind_inputs(py::module_& module) {
     return formats::is_table_of_points(columns_of(std::move(given)));
   });
   module.def("read_points", read_points);
-  module.def("read_leads", [](const std::filesystem::path& path) {
-    setup::LeadTable table = setup::read_lead_table(path);
+  module.def("read_leads", [](const std::filesystem::path& path, const py::function& is_lead) {
+    setup::LeadTable table = setup::read_lead_table(
+        path, [&](const std::string& name) { return py::bool_(is_lead(name)); });
     return py::make_tuple(table.headings, table.values, table.interval, table.notes);
   });
   module.def("read_keys", read_keys);

@@ -150,7 +150,7 @@ def test_coordinates_along_points_are_columns(local: adhex.Cluster, tmp_path: Pa
 def test_a_tables_unit_is_that_of_its_positions_or_its_times(local: adhex.Cluster) -> None:
     right = local.run(observing(POINTS)).loss
     for frame, attributes in [
-        (POINTS.assign(name=list("abcde")), {"unit": "ms", "NAME": b"M\xfcller"}),
+        (POINTS.assign(name=list("abcde")), {"unit": "ms", "author": b"M\xfcller"}),
         (POINTS / [1, 1, 1, 1000], {"units": "s", "spacing_mm": [0.25] * 3}),
         (POINTS / [10, 10, 10, 1], {"units": "cm"}),
         ((POINTS / [1, 1, 1, 1000]).rename(columns={"lat": "lat\uff08s\uff09"}), {}),

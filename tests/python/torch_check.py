@@ -10,6 +10,7 @@ import torch
 from adhex._simulations import FinalStates
 from adhex.torch import _Simulate
 from tiny import SIGMA_L, tiny_job, traced_job
+from torch.fx.experimental.proxy_tensor import make_fx
 
 with adhex.Cluster(nodes=2, threads=1) as cluster:
     maps = adhex.torch.activation_maps(tiny_job(), cluster=cluster)
@@ -43,6 +44,9 @@ with adhex.Cluster(nodes=2, threads=1) as cluster:
     ):
         with TestCase().assertRaisesRegex(NotImplementedError, "no second derivatives"):
             unavailable()
+
+    with TestCase().assertRaisesRegex(NotImplementedError, "take for a constant"):
+        make_fx(times)(sigma.detach())
 
     by_chi = adhex.torch.activation_maps(tiny_job(), ["chi"], cluster)
     right = torch.tensor(cluster.run(tiny_job()).activation())

@@ -342,7 +342,8 @@ def test_a_name_counts_in_any_spelling_and_within_the_file(run, ecg):
     for name in "ecg_microvolts.npy", "only.npz", "only.mat", "only.h5", "ecg_uV.h5:a/b":
         assert run(as_printed(sheet(observed_signals=name), unit="uV")).loss < 1e-20, name
     named = sheet(observed_signals=xr.DataArray(microvolts / 10, name="ecg_uV"))
-    assert "says uV" in str(named.check()["notes"])
+    with pytest.raises(adhex.BadInputError, match='"unit = uV", which adhex does not understand'):
+        named.check()
     for name in (
         "ecg_fs500",
         "ecg_500_Hz",

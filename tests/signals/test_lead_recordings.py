@@ -90,7 +90,11 @@ def test_so_must_that_of_an_attribute_also_of_traces(run, ecg, tmp_path):
             sheet(observed_signals=recorded).check()
     with pytest.raises(adhex.BadInputError, match="500 Hz"):
         sheet(receivers=[[1, 1, 0]], observed_traces=recorded[:, 0]).check()
-    assert run(sheet(observed_signals=recorded.rename(sample="t").assign_coords(t=TIMES))).loss == 0
+    timed = recorded.rename(sample="t").assign_coords(t=TIMES)
+    with pytest.raises(adhex.BadInputError, match="500 Hz"):  # With no unit, they may only count.
+        sheet(observed_signals=timed).check()
+    timed.t.attrs["units"] = "ms"
+    assert run(sheet(observed_signals=timed)).loss == 0
 
 
 @pytest.mark.parametrize(

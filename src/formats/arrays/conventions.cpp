@@ -436,6 +436,9 @@ Array decoded(Array array, Metadata metadata) {
     if (!other.along) description.scalars.push_back(axis_from(other, 1));
   }
   array.title = metadata.title;
+  if (const std::string text = text_in(metadata.attributes, "conversion");
+      !text.empty() && !parse_number(text))
+    array.title += "conversion = " + replaced(text, "\n", " ") + '\n';
   if (shape.size() >= 3) array.affine = stated_affine(metadata.attributes);
   return array;
 }

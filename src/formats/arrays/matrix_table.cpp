@@ -165,6 +165,7 @@ Array tight_matrix(const Body& body) {
     }
     for (std::size_t i = 0; i < width; ++i) values.push_back(numbers.read(row, first + i));
   }
+  numbers.finish();
   return matrix_of(std::move(values), top.size());
 }
 

@@ -174,6 +174,7 @@ Array read_nifti(const ArraySource& source) {
     array = scaled(array, image->scl_slope, image->scl_inter, dtype[1] != 'f');
   }
   array.vector_axes = vector_axes_of(*image);
+  if (image->descrip[0] != 0) array.title = std::string(std::data(image->descrip)) + '\n';
   place_in_world(*image, sizes, array);
   return array;
 }

@@ -4,6 +4,8 @@
 #include <bitset>
 #include <cctype>
 #include <cmath>
+#include <functional>
+#include <map>
 #include <numeric>
 #include <set>
 #include <span>
@@ -183,6 +185,23 @@ bool ends_in_summary(const std::vector<Row>& rows, const Columns& columns, std::
 }
 
 }  // namespace
+
+std::string notes_among(const std::vector<Row>& rows, const Columns& columns) {
+  const auto is_placed = [&](const Row& row) { return has_position(row, columns); };
+  std::map<std::size_t, WordSet> patterns;  // Of the placed rows' cells, by column.
+  std::string notes;
+  for (const Row& row : rows | std::views::filter(std::not_fn(is_placed))) {
+    const auto cells = row.cells();
+    const auto text = std::ranges::find_if(cells, [](auto cell) { return !cell_value(cell); });
+    if (text == cells.end()) continue;
+    const auto [known, is_new] = patterns.try_emplace(text - cells.begin());
+    for (std::size_t i = 0; is_new && i < rows.size(); ++i) {
+      if (is_placed(rows[i])) known->second.insert(pattern_of(cell_in(rows[i], known->first)));
+    }
+    if (!known->second.contains(pattern_of(*text))) notes += row.joined();
+  }
+  return notes;
+}
 
 std::vector<Row> rows_of_points(const Table& table, std::size_t first_row, const Columns& columns,
                                 std::optional<std::size_t> name_column) {

@@ -14,6 +14,9 @@ namespace adhex::formats {
 std::vector<Row> rows_of_points(const Table& table, std::size_t first_row, const Columns& columns,
                                 std::optional<std::size_t> name_column);
 
+/// A line for each of those rows that has no position, and whose text is like no point's.
+std::string notes_among(const std::vector<Row>& rows, const Columns& columns);
+
 inline std::string_view cell_in(const Row& row, std::optional<std::size_t> column) {
   return column && *column < row.size() ? row[*column] : "";
 }

@@ -208,11 +208,11 @@ bool is_of_catheter(const std::string& word) {
   return std::ranges::count(words, word) > 0;
 }
 
-/// The rows above its header, the remarks among its points, and each column that may be a setting:
-/// one under a statement's key, or with one figure or one unit for all points.
+/// The rows above its header, the remarks among and beside its points, and each column that may be
+/// a setting: one under a statement's key, or with one figure or one unit for all points.
 std::string title_of(const Table& table, const Header& header, const Columns& columns,
                      const SideColumns& side, const std::vector<Row>& rows) {
-  std::string title;
+  std::string title = notes_among(rows, columns);
   for (std::size_t i = 0; i < table.size(); ++i) {
     const bool is_remark =
         i >= header.first_row && table.has_remarks() && table[i].is_remark() &&
@@ -229,6 +229,12 @@ std::string title_of(const Table& table, const Header& header, const Columns& co
     const std::string& heading = header.headings[i];
     if (role_of_heading(heading) || side.flags.contains(i) || i == side.name || i == side.beat)
       continue;
+    const auto is_filled = [&](const Row& row) { return !cell_in(row, i).empty(); };
+    if (header.complete && (heading.empty() || heading.starts_with("Unnamed: ")) &&
+        !std::ranges::all_of(rows, is_filled)) {
+      for (const Row& row : rows | std::views::filter(is_filled))
+        title += row.part(i, i + 1).joined();
+    }
     const Words words = words_of_name(heading);
     const bool is_described =
         std::ranges::all_of(words, describes_points) || std::ranges::any_of(words, is_of_catheter);
@@ -269,6 +275,7 @@ Array read_points(const Table& table, const Header& header) {
       beats.add(row, {values[at], values[at + 1], values[at + 2]}, cell_in(row, side.beat));
     }
   }
+  if (table.has_remarks()) numbers.finish();  // One in memory has no separators either.
   Array array = matrix_of(std::move(values), columns.size());
   array.electrodes = true;
   array.gaps.unknown_flags = side.unknown_flags;

@@ -3,9 +3,11 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cctype>
 #include <functional>
 #include <regex>
 
+#include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/labels.hpp"
 #include "formats/arrays/meshes.hpp"
 #include "formats/arrays/table.hpp"
@@ -83,8 +85,10 @@ Statement as_caption(const std::string& text) {
   static const std::regex with_unit(R"((.*)(?: in |[(\[])([^ )\]]+)[)\]]?)");
   std::smatch found;
   const bool has_unit = std::regex_match(text, found, with_unit);
+  static const std::regex sign(R"((^|[^-\w])-[a-zA-Z]|[^% ].*%)");  // As in "-ECG" and "ECG %".
   const Words words = words_of_name(lowercase(has_unit ? found.str(1) : text));
-  if (!std::ranges::all_of(words, is_plain_word)) return {};
+  if (!std::ranges::all_of(words, is_plain_word) || std::regex_search(excerpt(text, 200), sign))
+    return {};
   if (!has_unit && words.size() > 1 && words.back() == "v") return {};  // It may be volts.
   return has_unit ? as_units(found[2]) : Statement{Statement::harmless};
 }
@@ -97,9 +101,15 @@ Words rates_in(const std::string& name) {
                                std::regex::icase);
   constexpr double longest_interval = 10;
   constexpr double shortest_cycle = 1000.0 / 20;
-  const std::string text = excerpt(name, 400);
+  const auto is_in_word = [&](std::size_t at) {
+    return at < name.size() && std::isalnum(static_cast<unsigned char>(name[at])) != 0;
+  };
   Words rates;
-  for (std::sregex_iterator at(text.begin(), text.end(), rate), end; at != end; ++at) {
+  for (std::sregex_iterator at(name.begin(), name.end(), rate), end; at != end; ++at) {
+    const bool is_amid_word =
+        is_in_word(at->position() - 1) && is_in_word(at->position() + at->length());
+    if (is_amid_word && at->str() == lowercase(at->str()) && (*at)[1].matched)
+      continue;  // "o61hzv"
     const bool is_time = (*at)[3].matched;
     const std::string line = at->format(is_time            ? "dt = $1$3"
                                         : (*at)[4].matched ? "rate = $4Hz"
@@ -127,6 +137,30 @@ std::string spelled(const Entries& entries) {
   return fmt::to_string(fmt::join(entries | std::views::take(same ? 1 : most_shown), " "));
 }
 
+bool is_pointer(const std::string& attribute) {
+  static const Words pointers{"signal", "axis", "axes", "coordinates"};
+  return std::ranges::count(pointers, attribute) > 0;
+}
+
+/// Whether it only names axes and the coordinates that were found.
+bool is_used(const Remark& remark, const Metadata& metadata) {
+  if (!is_pointer(remark.name)) return false;
+  if (remark.texts.empty()) return remark.numbers == std::vector{1.0};  // As NeXus once had them.
+  Words found;
+  for (const auto* list : {&metadata.axes, &metadata.others}) {
+    for (const StoredAxis& axis : *list) found.insert(found.end(), {axis.label, axis.scale});
+  }
+  for (const StoredMesh& mesh : metadata.meshes)
+    found.insert(found.end(), {mesh.about.label, mesh.about.scale});
+  static const std::regex entry("(?:[^ ,:]*/)?([^ ,:]+)");
+  const std::string text = excerpt(fmt::to_string(fmt::join(remark.texts, " ")), longest_line);
+  return std::all_of(std::sregex_token_iterator(text.begin(), text.end(), entry, 1), {},
+                     [&](const std::string& name) {
+                       return std::ranges::count(found, name) > 0 || !axis_meaning(name).empty() ||
+                              lowercase(name).find_first_not_of("xyztc.") == std::string::npos;
+                     });
+}
+
 std::string line_of(const Remark& remark) {
   const std::vector<double>& numbers = remark.numbers;
   const bool is_clock = lowercase(remark.name).starts_with('t') && is_time_axis(remark.name);
@@ -145,12 +179,15 @@ Words tokens_of(const std::string& name) {
 }
 
 Words hints_in(const std::string& name) {
-  Words hints = rates_in(name);
-  for (std::string word : tokens_of(name)) {
+  static const std::regex temporary(R"(\btmp[a-z\d_]{8}\b)");  // As Python draws them.
+  const std::string chosen = std::regex_replace(excerpt(name, 400), temporary, "");
+  Words hints = rates_in(chosen);
+  for (std::string word : tokens_of(chosen)) {
     const std::string bare =
         word.substr(std::min(word.find_first_not_of("0123456789"), word.size()));
     if (!as_voltage_unit(bare).empty()) word = bare;  // As in "5uV".
     if (word == "LPS") hints.emplace_back("frame = LPS");
+    if (lowercase(word) == "frames") hints.emplace_back("frames");
     if (is_surely_unit(word) && !as_units(word).words.empty()) hints.push_back("unit = " + word);
   }
   return hints;
@@ -180,7 +217,7 @@ Statement read_statement(const std::string& line) {
   static const std::array harmless{
       keyed("(?:patient|subject)(?:_id)?|date|author|institution|conventions|version|namespace|"
             "neurodata_type|object_id|markups_fiducial_file_version",
-            R"((?:\S+|[\d :./T-]+))"),
+            R"((?:[^ -,/:-@\[-^`{-~]+|[\d :./T-]+))"),  // Of all marks, a word has only . _ and -
       keyed("[a-z]+", R"(\d{4}-\d\d-\d\d(?:[ T][\d:.]+Z?)?)"),
       keyed(gain_keys, R"(1(?:\.0*)?)"),
       keyed(offset_keys, R"(0(?:\.0*)?)"),
@@ -218,14 +255,16 @@ bool is_key_of_statement(const std::string& name) {
 
 bool is_read_elsewhere(const std::string& attribute, bool of_array) {
   static const std::regex of_libraries(
-      "CLASS|NAME|VERSION|FLAVOR|PYTABLES_FORMAT_VERSION|H5PATH|(DIMENSION|REFERENCE|MATLAB)_\\w+|"
-      "_NCProperties|_Netcdf4\\w+|_nc3_strict|NX_class|signal|axes|\\w+_indices|coordinates|"
+      "CLASS|VERSION|FLAVOR|PYTABLES_FORMAT_VERSION|H5PATH|(DIMENSION|REFERENCE|MATLAB)_\\w+|"
+      "_NCProperties|_Netcdf4\\w+|_nc3_strict|NX_class|\\w+_indices|"
       "spacing_mm|origin_mm|adhex_\\w+|Python\\..+");
-  static const Words of_arrays{"axis", "ancillary_variables", "flag_values", "flag_meanings",
+  static const Words of_arrays{"ancillary_variables", "flag_values", "flag_meanings",
                                "actual_range"};
+  // Those of a group point to its arrays.
+  if (!of_array && is_pointer(attribute)) return true;
   if (attribute.size() < longest_line && std::regex_match(attribute, of_libraries)) return true;
-  // A unit may have an entry for each trace, so it is a remark too.
-  return of_array && !lowercase(attribute).starts_with("unit") &&
+  // A unit may have an entry for each trace, and a name may say more, so they are remarks too.
+  return of_array && !lowercase(attribute).starts_with("unit") && attribute != "NAME" &&
          std::ranges::count(attribute_names, attribute) + std::ranges::count(of_arrays, attribute) >
              0;
 }
@@ -287,8 +326,14 @@ void take_remarks(const std::vector<Remark>& remarks, const Shape& shape, Metada
       "(?:(?:lead|ch|channel|electrode|receiver)_)?(?:name|label)s?|"
       "(?:lead|channel|electrode|receiver|column)s",
       "");
+  Words names;  // A second list of them may only count.
   for (const Remark& remark : remarks) {
     const Words& texts = remark.texts;
+    if (is_used(remark, metadata)) continue;
+    if (remark.name == own_name_key) {
+      metadata.title += with_own_name({}, spelled(texts)).title;
+      continue;
+    }
     const std::string line = replaced(line_of(remark), "\n", " ");
     const std::string own = unit_in(metadata.attributes);
     if (!own.empty() && lowercase(line).starts_with("unit") && spelled(texts) == own) continue;
@@ -299,8 +344,11 @@ void take_remarks(const std::vector<Remark>& remarks, const Shape& shape, Metada
       const char* prefix = remark.may_be_stale ? "attribute " : "";
       metadata.others.push_back({.label = prefix + remark.name, .labels = texts});
     }
-    if (!is_list || !std::regex_match(excerpt(remark.name), of_names))
-      metadata.title += line + '\n';
+    const bool is_of_names = is_list && std::regex_match(excerpt(remark.name), of_names);
+    const bool counts =
+        is_of_names && count_up(texts) && line.find_last_of("=:") == remark.name.size() + 1;
+    if (is_of_names && !counts && names.empty()) names = texts;
+    if (!is_of_names || (!counts && texts != names)) metadata.title += line + '\n';
   }
 }
 

@@ -33,7 +33,7 @@ bool is_key_of_statement(const std::string& name);
 Words tokens_of(const std::string& name);
 
 /// The units, rates, intervals and frames that the name of a file or an array may give, each as a
-/// line that read_statement() understands.
+/// line that read_statement() understands; and the word "frames".
 Words hints_in(const std::string& name);
 
 /// "uV" from "UV", "µV" or "microvolts". Empty unless it is a known unit of voltage.
@@ -43,6 +43,7 @@ std::string as_voltage_unit(const std::string& word);
 bool is_plain_word(const std::string& word);
 
 /// An attribute, or another variable of the file. One that was not read has only its name.
+/// Under the name `own_name_key`, it is the array's own name.
 struct Remark {
   std::string name;
   std::vector<double> numbers;
@@ -66,7 +67,7 @@ Words rows_of_codes(const std::vector<double>& codes, std::size_t rows);
 void take_remarks(const std::vector<Remark>& remarks, const Shape& shape, Metadata& metadata);
 
 /// What starts the line that gives an array's name within its file.
-constexpr std::string_view own_name_key = "\tstored as ";
+constexpr std::string_view own_name_key = "stored under the name ";
 
 /// With that line if the name has hints, which are weighed as those of the file's name are.
 Array with_own_name(Array array, const std::string& name);

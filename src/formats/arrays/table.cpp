@@ -265,7 +265,16 @@ double NumberReader::read(const Row& row, std::size_t column) {
     bad_input("line {}, column {}: \"{}\" is not a number", row.line, column + 1, excerpt(cell));
   }
   const std::size_t mark = cell.find_first_of(".,");
-  if (std::isnan(*value) || mark == std::string::npos) return *value;
+  if (std::isnan(*value)) return *value;
+  if (!has_decimals_) {
+    if (column >= columns_.size()) columns_.resize(column + 1);
+    const double size = std::abs(*value);
+    const bool is_marked = mark != std::string::npos;
+    has_decimals_ = size >= 1000 || (is_marked && (size < 1 || cell.size() != mark + 4));
+    columns_[column].has_hundreds |= !is_marked && size >= 100;
+    if (is_marked && size < 10) columns_[column].thousands = cell;
+  }
+  if (mark == std::string::npos) return *value;
   if (mark_ != 0 && mark_ != cell[mark]) {
     bad_input(
         "line {}: \"{}\" has a '{}', but line {} has a '{}'; save it with one decimal mark and "
@@ -275,6 +284,15 @@ double NumberReader::read(const Row& row, std::size_t column) {
   mark_ = cell[mark];
   mark_line_ = row.line;
   return *value;
+}
+
+void NumberReader::finish() const {
+  for (const Column& column : columns_) {
+    if (has_decimals_ || !column.has_hundreds || column.thousands.empty()) continue;
+    bad_input(
+        R"(the mark in "{}" may separate thousands; save it without those, or with other than three decimals)",
+        column.thousands);
+  }
 }
 
 }  // namespace adhex::formats

@@ -80,8 +80,17 @@ std::optional<double> cell_value(std::string_view cell);
 class NumberReader {
  public:
   double read(const Row& row, std::size_t column);
+  /// Refuses a table whose every mark may separate thousands, if a column has numbers on both
+  /// sides of 1,000 when it is read so.
+  void finish() const;
 
  private:
+  struct Column {
+    bool has_hundreds = false;   ///< With no mark.
+    std::string_view thousands;  ///< One of 1,000 to 9,999.
+  };
+  std::vector<Column> columns_;
+  bool has_decimals_ = false;  ///< Whether a number can't be read so.
   char mark_ = 0;
   std::size_t mark_line_ = 0;
 };

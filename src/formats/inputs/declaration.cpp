@@ -6,7 +6,6 @@
 #include <cmath>
 #include <regex>
 #include <set>
-#include <sstream>
 
 #include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/columns.hpp"
@@ -16,6 +15,7 @@
 #include "formats/arrays/statements.hpp"
 #include "formats/arrays/table_kinds.hpp"
 #include "formats/inputs/headings.hpp"
+#include "formats/inputs/hearing.hpp"
 #include "formats/inputs/name_matches.hpp"
 #include "formats/inputs/recording_header.hpp"
 #include "formats/inputs/sample_values.hpp"
@@ -25,226 +25,12 @@
 namespace adhex::formats {
 namespace {
 
-bool is_same_unit(const std::string& one, const std::string& other) {
-  const auto change = find_unit_change(one, other);
-  return change && (*change)(1) == 1;
-}
-
 std::vector<NameList> all_names(const Array& array) {
   std::vector<NameList> lists;
   for (std::size_t axis = 0; axis < array.view.shape.size(); ++axis)
     std::ranges::move(lists_along(array, axis), std::back_inserter(lists));
   return lists;
 }
-
-/// Weighs what one input's file says against the job's keys for it. A key counts as used once it
-/// has been taken, and close() refuses all others.
-class Hearing {
- public:
-  Hearing(const Array& array, const FieldSpec& spec) : array_(array), spec_(spec) {
-    std::string name;
-    std::istringstream title(array.title);
-    for (std::string line; std::getline(title, line);)
-      line.starts_with(own_name_key) ? void(name += line.substr(own_name_key.size())) : hear(line);
-    // A file's name is no statement, but it must not speak against what is assumed.
-    if (!is_in_memory()) name += ':' + array_file_of(source()).filename().string();
-    for (const std::string& hint : hints_in(name)) hints_.emplace(hint, read_statement(hint));
-    name_ = tokens_of(lowercase(name));
-  }
-
-  void hear(const std::string& line) {
-    const Statement statement = read_statement(line);
-    statement.kind == Statement::unknown ? add_unknown(line) : void(said_.emplace(line, statement));
-  }
-  void add_unknown(const std::string& text) {
-    const std::string quoted = '"' + excerpt(trimmed(text), 80) + '"';
-    if (unknown_.size() <= most_quoted && std::ranges::count(unknown_, quoted) == 0)
-      unknown_.push_back(unknown_.size() < most_quoted ? quoted : "more");
-  }
-  /// Of the lines that mean something only for other inputs, those that might for this one too.
-  void add_unknown_if(const std::function<bool(const Statement&)>& is_unclear) {
-    for (const auto& [line, statement] : said_) {
-      if (is_unclear(statement)) add_unknown(line);
-    }
-  }
-  /// Times that have no unit may count a camera's frames.
-  void doubt_frames() {
-    const auto has_frames = [](const Statement& statement) {
-      return !statement.intervals.empty() && statement.intervals.front() != 1;
-    };
-    add_unknown_if(has_frames);
-    for (const auto& [line, hint] : hints_) {
-      if (has_frames(hint)) add_unknown(line);
-    }
-    if (std::ranges::count(name_, "frames") > 0) add_unknown("frames");
-  }
-  /// What its numbers show is weighed as a line that is not understood.
-  void add_finding(const std::string& finding) { unknown_.insert(unknown_.begin(), finding); }
-
-  /// The unit of `wanted`'s quantity. Empty if nothing gives one. `own` is the values' own.
-  std::string unit(const char* key, const std::string& wanted, const std::string& own) {
-    const auto suits = [&](const std::string& one) {
-      return !one.empty() && find_unit_change(one, wanted);
-    };
-    const std::string given = take(key);
-    if (given.empty() && suits(array_.given_unit)) return array_.given_unit;
-    if (!given.empty()) unit_change(given, wanted);
-    Words units(suits(own) ? 1 : 0, own);
-    if (units.empty() && !own.empty()) add_finding("the unit \"" + excerpt(own) + '"');
-    for (const auto& [line, statement] : said_) {
-      const std::size_t first = units.size();
-      std::ranges::copy_if(statement.words, std::back_inserter(units), suits);
-      for (std::size_t i = first; i < units.size(); ++i) {
-        if (!is_same_unit(units[i], units[first]))
-          bad_input("it gives the units {} and {}; give all one", units[first], units[i]);
-        if (!is_same_unit(units[i], units.front())) add_unknown(line);
-      }
-    }
-    const auto is_given = [&](const std::string& one) { return is_same_unit(one, given); };
-    if (!given.empty() && !units.empty() && std::ranges::none_of(units, is_given))
-      bad_input("it has the unit {}, and the job says {}; correct one", units.front(), given);
-    for (const auto& [line, hint] : hints_) {
-      const auto differs = [&](auto& one) { return suits(one) && !is_same_unit(one, wanted); };
-      if (units.empty() && std::ranges::any_of(hint.words, differs)) add_unknown(line);
-    }
-    need(key, '"' + (units.empty() ? wanted : units.front()) + '"');
-    return !given.empty() ? given : units.empty() ? "" : units.front();
-  }
-
-  /// An axis of times holds against a stated rate, which may be from before it was resampled.
-  /// `stride` is the step of one that may count samples instead. Returns whether a rate was given.
-  bool rate(std::optional<double> interval, bool has_clock, double stride,
-            const char* interval_key) {
-    const auto refuse = [&](double apart, const std::string& text) {
-      bad_input(
-          "by its sampling rate of {:.6g} Hz its values are {:.6g} ms apart; give that as {}, or "
-          R"(correct "{}" if it does not hold)",
-          1000 / apart, apart, interval_key, excerpt(text, 80));
-    };
-    const auto agrees = [&](double apart) { return is_the_interval(apart, interval.value_or(0)); };
-    if (const double rate = number("rate", 0); rate > 0 && !agrees(1000 / rate))
-      refuse(1000 / rate, "rate = " + take("rate"));
-    auto all = said_;
-    all.insert(hints_.begin(), hints_.end());
-    std::erase_if(all, [](const auto& one) { return one.second.intervals.empty(); });
-    const auto is_sure = [](const auto& one) { return one.second.kind == Statement::sampling; };
-    const auto sure = std::ranges::count_if(all, is_sure);
-    const auto holds = [&](double apart) { return agrees(apart) || agrees(stride * apart); };
-    const auto held = std::erase_if(all, [&](const auto& one) {
-      return !interval || has_clock || std::ranges::any_of(one.second.intervals, holds);
-    });
-    const bool is_confirmed = std::ranges::count_if(all, is_sure) < sure;
-    for (const auto& one : all) {
-      if (is_sure(one) && !is_confirmed) refuse(one.second.intervals.front(), one.first);
-      add_unknown(one.first);
-    }
-    need("rate", interval ? fmt::format("{:.6g}", 1000 / *interval) : "...");
-    return held > 0 || !take("rate").empty();
-  }
-
-  /// Whether x and y are to be negated. Only the job knows whether the grid lies in LPS too.
-  bool is_turned() {
-    const std::string given = take("frame");
-    bool is_lps = hints_.contains("frame = LPS");
-    for (const auto& [line, statement] : said_) {
-      if (statement.kind != Statement::frame) continue;
-      const std::string& own = statement.words.front();
-      is_lps |= own == "LPS";
-      if (!given.empty() && given != "grid" && given != own)
-        bad_input("it has the frame {}, and the job says {}; correct one", own, given);
-    }
-    need("frame", R"("grid")");
-    if (is_lps && given.empty()) {
-      refuse(R"(its positions are in LPS. The frame "LPS" turns them to RAS, the world of NIfTI )"
-             R"(images, and "grid" takes them as they are)");
-    }
-    return given == "LPS";
-  }
-
-  /// With the job's gain and offset.
-  std::function<double(double)> scale() {
-    const double gain = number("gain", 1);
-    const double offset = number("offset", 0);
-    if (gain == 1 && offset == 0) return nullptr;
-    if (gain != 1 && array_.packed)
-      bad_input("its own scale is applied already, so its gain must be 1");
-    return [=](double value) { return gain * value + offset; };
-  }
-
-  /// Empty if the job does not give it.
-  std::string take(const char* key) {
-    taken_.insert(key);
-    return array_.declared.contains(key) ? array_.declared.at(key) : "";
-  }
-  /// The job must give that key if anything is not understood.
-  void need(const char* key, const std::string& by_default) {
-    if (!array_.declared.contains(key)) missing_[key] = by_default;
-  }
-  void waive(const char* key) { missing_.erase(key); }
-
-  void close() {
-    for (const auto& [key, value] : array_.declared) {
-      // These say that positions stay as they are, which holds for an input without any too.
-      const bool is_idle = key == "frame" ? value != "LPS" : key == "unit" && value == "mm";
-      if (!taken_.contains(key) && !is_idle) bad_input("the key {} has no meaning for it", key);
-    }
-    refuse_unknown();
-  }
-  void refuse_unknown() {
-    if (unknown_.empty() || missing_.empty()) return;
-    refuse(
-        fmt::format("it has {}, which adhex does not understand, and which may change its "
-                    "unit, scale, frame or sampling interval",
-                    fmt::join(unknown_, " and ")));
-  }
-
-  /// What is not understood may bear on any key, so the line proposes no value.
-  [[noreturn]] void refuse(const std::string& finding) {
-    if (missing_.contains("gain")) need("offset", "0");
-    Options keys;
-    Words defaults;
-    for (const auto& [key, value] : missing_) {
-      keys[key] = R"("?")";
-      defaults.push_back(fmt::format("{} = {}", key, value));
-    }
-    for (const auto& [key, value] : array_.declared)
-      keys[key] = parse_number(value) ? value : '"' + value + '"';
-    const std::string name = spec_.key.substr(spec_.key.rfind('.') + 1);
-    std::string line = is_in_memory() ? fmt::format(R"("{}": {{"data": ...)", name)
-                                      : fmt::format("{} = {{ data = {:?}", name, source());
-    for (const auto& [key, value] : keys) {
-      line += is_in_memory() ? fmt::format(R"(, "{}": {})", key, value)
-                             : fmt::format(", {} = {}", key, value);
-    }
-    line += is_in_memory() ? "}" : " }";
-    for (auto& [key, value] : keys) std::erase(value, '"');
-    bad_input(
-        R"({}. The defaults are {}. Replace each "?" by what the file says, and describe it so: {})",
-        finding, fmt::join(defaults, ", "),
-        name.empty() ? source() + spelled_as_options(keys) : line);
-  }
-
- private:
-  static constexpr std::size_t most_quoted = 8;
-
-  /// Python puts such a name in angle brackets. Any other lacks the extension that every file has.
-  bool is_in_memory() const {
-    return spec_.array()->starts_with('<') || spec_.array()->find('.') == std::string::npos;
-  }
-  std::string source() const { return without_declaration(*spec_.array()); }
-  double number(const char* key, double otherwise) {
-    return parse_number(take(key)).value_or(otherwise);
-  }
-
-  const Array& array_;
-  const FieldSpec& spec_;
-  std::map<std::string, Statement> said_;   ///< By line, what is understood.
-  std::map<std::string, Statement> hints_;  ///< Of its file's name, and of its own.
-  Words name_;                              ///< The parts of those two.
-  Words unknown_;                           ///< The first things that are not understood.
-  Options missing_;                         ///< The keys that the job lacks, with their defaults.
-  std::set<std::string> taken_;
-};
 
 /// Its own, or the one that all its names have, as in "V1_uV".
 std::string own_unit(const Array& array) {
@@ -383,8 +169,23 @@ Array map_as_declared(Array array, const FieldSpec& spec, const Use& use) {
 /// A column whose heading has a unit is in mm or ms already.
 Array points_as_declared(Array array, const FieldSpec& spec, const Use& use) {
   const bool has_times = use.kind == Use::times;
+  const Words headings = array.headings;
   array = *in_order_of_axes(std::make_shared<Array>(std::move(array)));
   Hearing hearing(array, spec);
+  for (const NameList& row : array.lists) {
+    if (array.electrodes || row.names.size() != 3 || holds_numbers(row) ||
+        std::ranges::all_of(row.names, is_unit))
+      continue;
+    std::string text = fmt::to_string(fmt::join(row.names, " "));
+    if (row.names == headings && array.headings.empty()) {  // What tells them apart has been used.
+      static const std::regex numbering("^(var|col|column|dim|axis|coord)[ _]?(?![a-z])",
+                                        std::regex::icase);
+      text = excerpt(headings[0], 200);
+      text.erase(std::min(lowercase(text).find(differing_parts(headings)[0]), text.size()), 1);
+      text = std::regex_replace(text, numbering, "");
+    }
+    hearing.hear(text);
+  }
   Words own = array.column_units;
   // One unit for positions and times belongs to those that it suits.
   const std::string& common = array.description.unit;
@@ -445,6 +246,18 @@ bool lists_times(const Array& array, const FieldSpec& spec, const GridSpec& grid
   return cells != array.view.shape || spec.key.ends_with("electrodes");
 }
 
+std::set<std::string> figures_in_all(const NameList& list) {
+  std::set<std::string> figures;
+  for (const std::string& word : words_of_name(list.names.front())) {
+    const auto has_it = [&](auto& name) {
+      return std::ranges::count(words_of_name(name), word) > 0;
+    };
+    if (is_numeral(word) && list.names.size() > 1 && std::ranges::all_of(list.names, has_it))
+      figures.insert(word);
+  }
+  return figures;
+}
+
 /// The words of a list of names that say something else than which receiver each one is.
 Words further_words(const NameList& list, const std::set<std::string>& known) {
   Words words = words_of_name(lowercase(list.names.front()));
@@ -459,17 +272,6 @@ Words further_words(const NameList& list, const std::set<std::string>& known) {
   const auto is_known = [&](const std::string& word) { return known.contains(word); };
   const auto is_their_stem = [&](auto& word) { return !is_numeral(word) && is_known(word); };
   const bool needs_stem = list.main && !has_own_word && std::ranges::none_of(words, is_their_stem);
-  const auto unit =
-      std::ranges::find_if(words, [](auto& w) { return !voltage_unit_in(w).empty(); });
-  const auto is_everywhere = [&](const std::string& word) {
-    return std::ranges::all_of(list.names, [&](const std::string& name) {
-      return std::ranges::count(words_of_name(name), word) > 0;
-    });
-  };
-  // As in "A_10uV".
-  if (unit != words.end() && unit != words.begin() && is_numeral(unit[-1]) && !is_known(unit[-1]) &&
-      list.names.size() > 1 && is_everywhere(unit[-1]))
-    return {unit[-1]};
   std::erase_if(words, [&](const std::string& word) {
     return is_known(word) || is_plain_word(word) || (is_numeral(word) && list.main) ||
            !voltage_unit_in(word).empty() || known.contains(in_brackets(word));
@@ -508,6 +310,8 @@ Array as_declared(Array array, const FieldSpec& spec, const Use& use,
     return shape[1] > 3 ? points_as_declared(std::move(array), spec, use) : array;
   if (use.kind == Use::times) return map_as_declared(std::move(array), spec, use);
   if (!array.declared.empty()) bad_input("only a recording or a table of points is described");
+  if (use.kind == Use::parameter && array.description.unit.empty())
+    array.description.unit = unit_in_title(array.title, use.unit);
   return array;
 }
 
@@ -519,8 +323,10 @@ void weigh_trace_names(Array array, const ListedReceivers& receivers, const Fiel
     for (const std::string& word : words_of_name(lowercase(name))) known.insert(word);
   };
   learn(array.description.unit);
+  std::set<std::string> known_figures;
   for (const NameList& column : receivers.columns) {
     learn(column.heading);
+    known_figures.merge(figures_in_all(column));
     std::ranges::for_each(column.names, learn);
   }
   Hearing hearing(array, spec);
@@ -533,15 +339,24 @@ void weigh_trace_names(Array array, const ListedReceivers& receivers, const Fiel
   const auto is_setting = [](const std::string& cell) {
     return cell.find_first_of("=:") != std::string::npos || parse_number(cell);
   };
+  const auto has_figure = [](auto& cell) {
+    return std::ranges::any_of(words_of_name(cell), is_numeral);
+  };
   const bool lacks_unit = use.unit == "mV" && array.description.unit.empty();
   std::vector<NameList> lists = all_names(array);
   for (const Axis& scalar : array.description.scalars) {
     if (scalar.name == "name") lists.push_back({scalar.name, scalar.labels, true});  // A Series'.
   }
+  std::erase_if(lists, [&](auto& list) { return list.names.size() != receivers.positions.size(); });
+  std::set<const NameList*> matched;
+  for (const NameMatch& match : find_matches(receivers.columns, lists)) {
+    if (match.certainty != Certainty::weak)
+      matched.insert(match.traces.begin(), match.traces.end());
+  }
   for (const NameList& list : lists) {
     const Words& names = list.names;
     const bool is_row = list.heading.empty() && array.description.axes.empty();
-    if (names.size() != receivers.positions.size() || (!list.main && !is_row)) continue;
+    if (!list.main && !is_row) continue;
     const auto is_any_unit = [](const std::string& cell) { return is_unit(cell) || cell == "-"; };
     if (holds_numbers(list) || (!list.main && std::ranges::all_of(names, is_any_unit))) continue;
     // A title may happen to have a cell for each column, as "Rate: 500" has for two.
@@ -551,7 +366,13 @@ void weigh_trace_names(Array array, const ListedReceivers& receivers, const Fiel
                           !further_words({"", names}, known).empty();
     const bool may_be_volts = lacks_unit && std::ranges::all_of(names, ends_with_v) &&
                               std::ranges::none_of(all_values(array), is_large);
-    if (is_title || may_be_volts || !further_words(list, known).empty())
+    // As in "A_10uV" and "A*100".
+    const bool has_factor = !std::ranges::includes(known_figures, figures_in_all(list));
+    // Once a list names the receivers, another that tells the traces apart may only count them.
+    const bool is_spare =
+        is_row && !matched.empty() && !matched.contains(&list) && !is_constant(list) &&
+        (list.main || std::ranges::any_of(names, has_figure)) && (!count_up(names) || settings > 0);
+    if (is_title || may_be_volts || has_factor || is_spare || !further_words(list, known).empty())
       hearing.add_unknown(fmt::to_string(fmt::join(names, ", ")));
   }
   hearing.refuse_unknown();

@@ -56,7 +56,10 @@ struct Comparison {
       const std::uint64_t other = against[1 - reading];
       return against[reading] * 100 <= other && other >= 10 && other * 50 >= filled;
     };
-    return std::ranges::any_of(off_outline, favours) ||
+    // A zero that may be a value does not turn the mask.
+    const bool are_zeros_outside = field != Support::tissue || image != Support::may_be_zero;
+    return favours(off_outline[missing]) ||
+           (are_zeros_outside && favours(off_outline[missing_or_zero])) ||
            (lies_within(field, image) && favours(stray));
   }
 };

@@ -162,7 +162,7 @@ std::optional<TraceOrder> order_by_names(const std::vector<NameList>& receivers,
     refuse_names(match.traces, match.receivers,
                  "have the same numbers in another order, but those may count something else");
   }
-  const Unmatched own(traces, matched);
+  Unmatched own(traces, matched);
   const Unmatched theirs(receivers, matched);
   for (const NameList* list : own.names) {
     for (const NameList* other : theirs.names) {
@@ -173,6 +173,11 @@ std::optional<TraceOrder> order_by_names(const std::vector<NameList>& receivers,
   if (counting_sides == 1 && !own.names.empty() && !theirs.names.empty())
     refuse_names(own.names, theirs.names, "do not match");
   if (counting_sides < 2) return best->order;
+  for (const NameList& list : traces) {  // Even row numbers may tell that the traces were moved.
+    if (list.heading.empty() && !matched.contains(&list) && holds_numbers(list) &&
+        first_shuffled(&list))
+      own.names.push_back(&list);
+  }
   refuse_unmatched(own, theirs);
   refuse_title(title, receivers);
   return std::nullopt;

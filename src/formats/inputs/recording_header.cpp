@@ -44,41 +44,77 @@ std::optional<Axis> clock_beside_rows(const Array& array) {
   return clock;
 }
 
-Array with_column_as_clock(Array array) {
+/// Times that were rounded to their last digit become even again: `interval` apart, or else at a
+/// whole rate in Hz.
+void undo_rounding(Axis& clock, std::optional<double> interval) {
+  std::vector<double>& times = clock.coordinates;
+  const double mean = (times.back() - times.front()) / static_cast<double>(times.size() - 1);
+  const auto to_ms = find_unit_change(lowercase(clock.unit), "ms");
+  if (!to_ms || !first_uneven(times)) return;
+  const double ms = clock.unit.empty() && mean < shortest_interval ? 1000 : (*to_ms)(1);
+  const double step = interval.value_or(1000 / std::round(1000 / (mean * ms))) / ms;
+  std::vector<double> offsets;
+  for (const double time : times)
+    offsets.push_back(time - step * static_cast<double>(offsets.size()));
+  const auto [least, most] = std::ranges::minmax(offsets);
+  const double digit = std::pow(10, std::ceil(std::log10(most - least) - 1e-6));
+  const auto is_rounded = [&](double time) {
+    return std::abs(std::remainder(time, digit)) < digit / 1000;
+  };
+  if (!(digit < step * 0.999) || !std::ranges::all_of(times, is_rounded)) return;
+  for (std::size_t i = 1; i < times.size(); ++i)
+    times[i] = times[0] + step * static_cast<double>(i);
+}
+
+Array with_column_as_clock(const Array& array, std::optional<double> interval) {
   if (array.headings.size() < 2) return array;
-  Words headings = headings_with_units(array);
+  const Words headings = headings_with_units(array);
   const auto heading = std::ranges::find(headings, "time", axis_meaning);
   if (heading == headings.end()) return array;
   const std::size_t column = heading - headings.begin();
   Axis clock = understood_axis(*heading).value();
   const std::vector<double>& times = clock.coordinates = all_values(picked(array, 1, {column}));
   // Otherwise it may be the trace of a receiver called "T".
-  const bool ticks = times.size() > 2 && times.back() > times.front() &&
-                     std::ranges::all_of(times, [](double time) { return std::isfinite(time); }) &&
-                     !first_uneven(times);
-  if (!ticks) return array;
+  if (times.size() <= 2 || times.back() <= times.front() ||
+      !std::ranges::all_of(times, [](double time) { return std::isfinite(time); }))
+    return array;
+  undo_rounding(clock, interval);
+  if (first_uneven(times)) return array;
 
   std::vector<std::size_t> others(headings.size());
   std::iota(others.begin(), others.end(), 0);
   std::erase(others, column);
-  headings.erase(heading);
-  array = picked(std::move(array), 1, others);
-  array.trimmed.reset();
-  array.lists.clear();
-  array.gaps.numbered_rows = false;
-  if (!std::exchange(array.gaps.mixed_units, {}).empty()) take_unit(headings, array);
-  array.description.axes = {std::move(clock), {.labels = headings}};
-  array.headings = std::move(headings);
-  return array;
+  Array timed = with_columns(array, others);
+  timed.trimmed.reset();
+  timed.description.axes = {std::move(clock), {.labels = timed.headings}};
+  return timed;
 }
 
 }  // namespace
 
+Array with_columns(Array table, const std::vector<std::size_t>& kept) {
+  const Words headings = headings_with_units(table);
+  if (headings.empty()) return table;
+  table = picked(std::move(table), 1, kept);
+  table.headings.clear();
+  for (const std::size_t column : kept) table.headings.push_back(headings[column]);
+  if (table.trimmed && table.trimmed->headings.size() == headings.size()) {
+    table.trimmed = std::make_shared<Array>(with_columns(*table.trimmed, kept));
+  } else {
+    table.trimmed.reset();
+  }
+  table.lists.clear();
+  table.gaps.numbered_rows = false;
+  if (!std::exchange(table.gaps.mixed_units, {}).empty()) take_unit(table.headings, table);
+  return table;
+}
+
 Array with_clock_as_axis(Array array, std::optional<double> interval) {
   if (array.electrodes || has_time_axis(array)) return array;
-  Array timed = with_column_as_clock(array);
+  Array timed = with_column_as_clock(array, interval);
   // Beside a clock that has no gap, empty rows are no time that passed.
-  if (!has_time_axis(timed) && array.trimmed) timed = with_column_as_clock(*array.trimmed);
+  if (!has_time_axis(timed) && array.trimmed)
+    timed = with_column_as_clock(*array.trimmed, interval);
   if (!has_time_axis(timed)) {
     const auto clock = std::ranges::find(array.headings, "time", axis_meaning);
     if (clock == array.headings.end() || array.gaps.mixed_units.empty() ||

@@ -12,6 +12,13 @@ inline bool is_the_interval(double stated, double interval) {
   return std::abs(stated - interval) <= 1e-3 * interval;
 }
 
+/// In ms. A clock that has no unit and shorter steps is in seconds, if no interval is known.
+constexpr double shortest_interval = 0.02;
+
+/// With only those columns, and the unit that they share. A table whose header has other rows than
+/// names and units stays as it is.
+Array with_columns(Array table, const std::vector<std::size_t>& kept);
+
 /// A table's evenly spaced column headed as a time becomes its axis "time".
 Array with_clock_as_axis(Array array, std::optional<double> interval);
 

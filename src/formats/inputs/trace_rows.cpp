@@ -162,6 +162,12 @@ std::optional<TraceOrder> order_along(const Array& array, std::size_t axis,
     return std::nullopt;
   }
   const auto named = order_by_names(lists_of(receivers), lists, array.title);
+  const auto is_turnable = [](const Axis* one) {
+    return spatial_axis(one->name).value_or(2) < 2 && !one->coordinates.empty();
+  };
+  if (receivers.is_turned && !named && !array.declared.contains("frame") &&
+      std::ranges::any_of(coordinates_along(array, axis), is_turnable))
+    bad_input(R"(the receivers have the frame "LPS"; give its own coordinates a frame too)");
   auto order = order_by_places(coordinates_along(array, axis), receivers.positions, named);
   for (const NameList& list : lists) {
     const auto place = std::ranges::find_if(list.names, may_be_place);

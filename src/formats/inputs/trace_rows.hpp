@@ -13,6 +13,7 @@ namespace adhex::formats {
 struct ListedReceivers {
   std::vector<Point> positions;
   std::vector<NameList> columns;  ///< The further columns of their table, if they have one.
+  bool is_turned = false;         ///< Whether the positions were given in LPS.
 };
 
 std::vector<std::string> as_names(const std::vector<double>& numbers);

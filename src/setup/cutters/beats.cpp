@@ -205,8 +205,7 @@ void BeatCutter::take_receivers(ArrayShelf& shelf, const Grid& grid,
   beat_.gain = spec_.gain;
   beat_.fit_gain = spec_.fit_gain;
   const auto& field = spec_.observed_traces ? spec_.observed_traces : spec_.trace_cotangent;
-  if (field)
-    traces_.emplace(*field, shelf, beat_, ListedReceivers{receiver_moves_.given, placed.columns});
+  if (field) traces_.emplace(*field, shelf, beat_, placed.listed);
   const ArrayPtr times = spec_.observed ? shelf.get(*spec_.observed) : nullptr;
   if (times && holds_traces(times, beat_, grid)) {
     bad_input("{} has a row for each receiver; a heart's recorded traces are its observed_traces",

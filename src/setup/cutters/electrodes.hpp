@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "formats/inputs/field.hpp"
+#include "formats/inputs/trace_rows.hpp"
 #include "model/problem.hpp"
 #include "setup/formats.hpp"
 
@@ -63,7 +64,7 @@ struct PlacedReceivers {
   std::vector<model::Receiver> receivers;
   std::string note;
   Moves moves;
-  std::vector<NameList> columns;  ///< The further ones of their table.
+  ListedReceivers listed;
 };
 
 /// The same for receivers.

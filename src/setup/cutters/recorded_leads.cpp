@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "formats/arrays/axis_names.hpp"
+#include "formats/arrays/columns.hpp"
 #include "formats/arrays/elements.hpp"
 #include "formats/arrays/spellings.hpp"
 #include "formats/arrays/statements.hpp"
@@ -41,6 +42,33 @@ Words known_leads_in(const Array& table, const LeadPlaces& leads) {
   return {};
 }
 
+/// Other channels, and columns with no values, have no say in its unit or its clock.
+Array leads_and_clock(Array table, const NameTest& is_lead, Notes& notes) {
+  if (table.trimmed && table.trimmed->view.shape[0] == table.view.shape[0]) {
+    const Array whole = std::exchange(table, Array(*table.trimmed));
+    table.gaps.cut_off = whole.gaps.cut_off;
+    table.gaps.unsure_row = whole.gaps.unsure_row;
+    table.description.unit = whole.description.unit;
+    table.given_unit = whole.given_unit;
+  }
+  const Words& headings = table.headings;
+  const auto is_clock = [](const std::string& heading) { return axis_meaning(heading) == "time"; };
+  const auto has_times = [&](const std::string& heading) {
+    return is_clock(heading) && !unit_in_brackets(heading).empty();
+  };
+  auto clock = std::ranges::find_if(headings, has_times);
+  if (clock == headings.end()) clock = std::ranges::find_if(headings, is_clock);
+  std::vector<std::size_t> kept;
+  Words others;
+  for (auto at = headings.begin(); at != headings.end(); ++at)
+    at == clock || is_lead(*at) ? kept.push_back(at - headings.begin()) : others.push_back(*at);
+  if (others.empty() || std::ranges::none_of(headings, is_lead)) return table;
+  Array chosen = with_columns(table, kept);
+  for (std::size_t i = 0; i < others.size() && chosen.headings.size() == kept.size(); ++i)
+    notes.push_back(fmt::format(R"("{}" is no standard lead, and is left out)", others[i]));
+  return chosen;
+}
+
 bool counts_samples(const Axis& clock) {
   return may_count_samples(clock) && counts_from(clock.coordinates.front(), clock.coordinates);
 }
@@ -67,11 +95,11 @@ std::optional<double> interval_of_clock(const Array& table) {
 
 }  // namespace
 
-LeadTable read_lead_table(const std::filesystem::path& path) {
-  constexpr double shortest_interval = 0.02;  // ms. A clock with no unit and less is in seconds.
+LeadTable read_lead_table(const std::filesystem::path& path, const NameTest& is_lead) {
   return blaming(path, [&] {
-    const ArrayPtr given = open_array(path);
     LeadTable found;
+    const ArrayPtr given =
+        std::make_shared<Array>(leads_and_clock(*open_array(path), is_lead, found.notes));
     if (given->declared.contains("rate"))
       found.interval = 1000 / parse_number(given->declared.at("rate")).value_or(NAN);
     Array table = with_clock_as_axis(*given, found.interval);

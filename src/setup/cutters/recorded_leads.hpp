@@ -15,11 +15,14 @@ Waveforms read_recorded_leads(const FieldSpec& spec, ArrayShelf& shelf,
 struct LeadTable {
   std::vector<std::string> headings;
   Values values;                   ///< In mV, with a row for each sample.
-  std::optional<double> interval;  ///< In ms, by its clock or by the option ":rate=".
+  std::optional<double> interval;  ///< In ms, by the option ":rate=", its clock or its title.
   Notes notes;
 };
 
-/// By the rules of a job's recording, but its clock may start at any time.
-LeadTable read_lead_table(const std::filesystem::path& path);
+using NameTest = std::function<bool(const std::string&)>;
+
+/// By the rules of a job's recording, but its clock may start at any time, and columns that are no
+/// leads may have other units.
+LeadTable read_lead_table(const std::filesystem::path& path, const NameTest& is_lead);
 
 }  // namespace adhex::setup

@@ -42,7 +42,8 @@ ListedReceivers listed_positions(const PositionsSpec& spec, ArrayShelf& shelf) {
   // Rows of x, y and z whose columns have no labels may still have names along them.
   return {
       blaming(describe(*file), [&] { return positions_in(array); }),
-      array->electrodes ? array->lists : lists_along(array->trimmed ? *array->trimmed : *array, 0)};
+      array->electrodes ? array->lists : lists_along(array->trimmed ? *array->trimmed : *array, 0),
+      array->declared.contains("frame") && array->declared.at("frame") == "LPS"};
 }
 
 PlacedReceivers find_receivers(const BeatSpec& spec, ArrayShelf& shelf, const Grid& grid,
@@ -54,7 +55,7 @@ PlacedReceivers find_receivers(const BeatSpec& spec, ArrayShelf& shelf, const Gr
   PlacedReceivers placed =
       blaming(file != nullptr ? describe(*file) : spec.key + ".receivers",
               [&] { return place_receivers(listed.positions, grid, mask, reach); });
-  placed.columns = std::move(listed.columns);
+  placed.listed = std::move(listed);
   return placed;
 }
 
