@@ -31,3 +31,15 @@ It is a formula, as any premise of equal bits must be. It is asked for 8 e-folds
 | a longer wait, from the tissue's extremes | it takes a front's pace on trust, and one odd cell would widen the whole band |
 | a cap on each tile's screening lengths | a scar's tiles would count half as much as they need to |
 | the leak in place of that count | a forward job has no adjoint |
+
+## Differences that do not die out
+The tester's search is now `tests/band/climbing.py`. With the parts above it found one false claim of equal bits: one time's last bit, at a ratio of 24 on fine cells. That job's leak was 3e-10 of its bound, so no wave had carried it.
+[The argument for equal bits](equal-bits.md#rounding-alike) has each rounding keep a difference with a chance in proportion to its size. So one flip leaves as many as the sum of the magnitudes of four steps' weights.
+Strong fibres make some of Gauss's weights negative, and with a short step that sum passes 1. Flips then breed, and spread faster than a front across the fibres. This is an explanation that fits, and we did not watch it happen.
+
+| tissue | that sum | bits |
+|---|---|---|
+| the ventricles at 0.25 mm | about 1.00 | kept |
+| the job that the search found | about 1.12 | lost |
+
+Each tile now has that sum, and from 1.05 on the beat claims no equal bits. **That limit is a choice between these two rows.** Our first was 1, and it sent the ventricles near a fit to a dense run, for 3.6 dense passes.

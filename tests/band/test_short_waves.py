@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from test_sleeping import Run, dense, error, runs_once_with_dense_bits
+from test_sleeping import Run, command, dense, error, runs_once_with_dense_bits
 from test_steady import recorded
 
 
@@ -44,3 +44,20 @@ def test_far_from_a_fit_it_keeps_its_tolerance(tolerance, pinned, tmp_path):
     run = Run(tmp_path, job)
     for name, values in Run(tmp_path, dense(job)).arrays.items():
         assert error(run.arrays[name], values) <= tolerance, name
+
+
+def test_no_equal_bits_are_claimed_where_strong_fibres_keep_differences_alive(tmp_path):
+    """The step is short beside the plateau's damping. In the control the ratio is 3."""
+    cells = {"tau_in": 0.448, "tau_out": 5, "tau_close": 274, "v_gate": 0.0955}
+    for across, claims in (0.02, False), (0.16, True):
+        job = crossed([64, 16, 1], 0.1125, 0.48, across, {"dt": 0.016, "steps": 3000})
+        job |= {"kind": "forward", "model": cells}
+        assert ("bit for bit" in str(command("verify", tmp_path, job))) == claims
+
+
+def test_a_wall_like_the_ventricles_keeps_them(tmp_path):
+    job = crossed([64, 12, 12], 0.25, 0.35, 0.12, {"dt": 0.025, "steps": 2400})
+    job = recorded(
+        tmp_path, job, lambda times: np.random.default_rng(0).normal(0, 0.3, times.shape)
+    )
+    assert runs_once_with_dense_bits(tmp_path, job).info["error_estimates"][0]["rounding"] == 0

@@ -5,6 +5,7 @@
 #include "model/band/freezing.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 
 #include "base/fingerprint.hpp"
@@ -28,6 +29,9 @@ constexpr int look_interval = 16;
 constexpr double farthest_voltage = 8;
 /// What an upstroke may still lack after the wait, as a share of its height.
 constexpr double upstroke_slack = 2e-4;
+/// Flips beside each other partly cancel, so they still die out at a little over 1: see
+/// journal/measured-band.md.
+constexpr double harmless_growth = 1.05;
 
 using Strides = std::array<std::ptrdiff_t, directions>;
 
@@ -170,6 +174,14 @@ bool Freezing::may_freeze(Index at, const TileRecord& tile, int period,
          is_above(least_on_plateau(tile, period), at, departure);
 }
 
+/// Frozen tiles flip the rounding of voltages near them. Such a tile may pass that on to the front.
+bool Freezing::keeps_flips_alive(Index tile) const {
+  if (width_.resting_rim == 0 || plateau_.damping.empty()) return false;
+  const auto last = static_cast<double>(plateau_.damping.size() - 1);
+  const auto age = static_cast<std::size_t>(std::min(width_.edges.wait / time_between(0, 1), last));
+  return !(screening_.value().growth_of_flips(tile, plateau_.damping[age]) < harmless_growth);
+}
+
 double Freezing::highest() const { return rest_ + farthest_voltage * (threshold_ - rest_); }
 
 double Freezing::spread_of(Index tile, const Departure& departure) const {
@@ -219,6 +231,7 @@ bool Freezing::decide(int period, const Departure& departure, TileTable& tiles) 
   const Strides strides = strides_in(tiles.around);
   if (band_.least_speed) spread_warnings(period, strides, tiles);
   const double most_damping = plateau_.damping.empty() ? 0 : plateau_.damping.front();
+  std::atomic<bool> has_flips = false;
   struct Verdict {
     int depth;
     int short_depth;
@@ -236,6 +249,7 @@ bool Freezing::decide(int period, const Departure& departure, TileTable& tiles) 
     if (!thickness) {
       thickness = screening_.value().thickness(at, damping(tile), most_damping);
       merge_into(thicknesses_parity_, fingerprint(*thickness));
+      if (keeps_flips_alive(at)) has_flips = true;
     }
     const auto [gap, depth, short_gap] = relaxed(&tile, strides, *thickness);
     const int short_depth = std::min(short_gap + thickness->short_parts, deepest);
@@ -262,6 +276,7 @@ bool Freezing::decide(int period, const Departure& departure, TileTable& tiles) 
     if (verdict.spread) tiles[at].spread = static_cast<float>(*verdict.spread);
     holds = holds && verdict.holds;
   }
+  if (has_flips) tiles.risk = certain_risk;
   if (head_start() > 0) give_head_starts(period, tiles);
   return holds;
 }

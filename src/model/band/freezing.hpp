@@ -43,6 +43,7 @@ class Freezing {
   void decide_roughly(int period, TileTable& tiles) const;
   bool is_screened(int gap, int short_gap, double waited) const;
   bool may_freeze(Index at, const TileRecord& tile, int period, const Departure& departure) const;
+  bool keeps_flips_alive(Index tile) const;
   double spread_of(Index tile, const Departure& departure) const;
   double highest() const;
   bool is_above(double least, Index tile, const Departure& departure) const;

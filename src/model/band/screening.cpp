@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/numerics.hpp"
+#include "model/grain.hpp"
 #include "model/numbers/math.hpp"
 #include "model/numbers/unroll.hpp"
 #include "model/tissue.hpp"
@@ -127,6 +128,7 @@ Screening::Screening(const Problem& problem, const Cells& cells, const Fields& p
     if (!parameter.uniform) fields.emplace_back(p, padded.at(parameter.name).data());
   }
   const Steps steps(problem.grid);
+  thick_axes_ = static_cast<int>(std::ranges::count(steps.thick, 1));
   cells.for_each_run(cells.owned(), [&](const CellRun& run) {
     const std::size_t first = cells.padded_index(run.first);
     const std::size_t row =
@@ -149,6 +151,7 @@ Guarded Screening::guarded() const {
   all.add(longest_);
   all.add(stiffness_);
   all.add(std::span(&dt_, 1));
+  all.add(std::span(&thick_axes_, 1));
   return all;
 }
 
@@ -166,6 +169,49 @@ Thickness Screening::thickness(Index tile, double rate, double most_rate) const 
   const double fall = fall_of_short_waves(stiffness_[tiles_.index(tile)], rate, most_rate, dt_);
   least.short_parts = static_cast<int>(fall * band::tile_side * parts_per_length);
   return least;
+}
+
+// It is the sum of the magnitudes that the steps leave of a 1. Strong fibres along an axis give the
+// most negative weights, so it takes those. The result is even, so one octant stands for all.
+double Screening::growth_of_flips(Index tile, double rate) const {
+  constexpr int steps = 4;
+  static_assert(rounds_voltage_after(steps - 1) && !rounds_voltage_after(steps / 2 - 1));
+  constexpr int side = steps + 2;
+  constexpr Box octant{{}, {side, side, side}};
+  constexpr Box offsets{{}, {2, 2, 2}};
+  const auto [most, ratio] = stiffness_[tiles_.index(tile)];
+  std::array<double, 8> weights{1 - dt_ * rate};
+  offsets.for_each([&](Index offset) {
+    for (int axis = 0; axis < thick_axes_; ++axis) {
+      double weight = dt_ * most / 4 * (axis == 0 ? 1 : ratio) * (offset[axis] == 0 ? -2 : 1);
+      for (int other = 0; other < 3; ++other) {
+        const double beside = other < thick_axes_ ? 1.0 / 6 : 0;
+        if (other != axis) weight *= offset[other] == 0 ? 1 - 2 * beside : beside;
+      }
+      weights[offsets.index(offset)] += weight;
+    }
+  });
+  const auto mirrored = [](Index at) {
+    return Index{std::abs(at[0]), std::abs(at[1]), std::abs(at[2])};
+  };
+  std::array<double, std::size_t{side} * side * side> values{1};
+  for (int step = 1; step <= steps; ++step) {
+    const auto before = values;
+    Box{{}, {step + 1, step + 1, step + 1}}.for_each([&](Index cell) {
+      double sum = 0;
+      neighbourhood.for_each([&](Index offset) {
+        sum += weights[offsets.index(mirrored(offset))] *
+               before[octant.index(mirrored(cell + offset))];
+      });
+      values[octant.index(cell)] = sum;
+    });
+  }
+  double sum = 0;
+  octant.for_each([&](Index cell) {
+    const int images = 1 << ((cell[0] > 0) + (cell[1] > 0) + (cell[2] > 0));
+    sum += images * std::abs(values[octant.index(cell)]);
+  });
+  return sum;
 }
 
 double Screening::coarsest(Index tile, double rate) const {

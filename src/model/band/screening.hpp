@@ -42,6 +42,10 @@ class Screening {
   /// The most screening lengths from one of its cells to the next.
   double coarsest(Index tile, double rate) const;
 
+  /// By how much one voltage's difference from the dense run's may multiply there, from one
+  /// rounding to the next. Well over 1, such differences never die out: see voltage_grain.hpp.
+  double growth_of_flips(Index tile, double rate) const;
+
   Guarded guarded() const;
 
   /// The extremes over a tile's cells.
@@ -53,6 +57,7 @@ class Screening {
  private:
   Box tiles_;
   double dt_;
+  int thick_axes_ = 0;
   /// The least of d . D^-1 d over a tile's cells, in ms, for the step d to each next cell.
   std::vector<std::array<double, directions>> times_;
   Values longest_;  ///< A bound on the most, for the steps along the axes.
