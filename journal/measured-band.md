@@ -43,3 +43,26 @@ Strong fibres make some of Gauss's weights negative, and with a short step that 
 | the job that the search found | about 1.12 | lost |
 
 Each tile now has that sum, and from 1.05 on the beat claims no equal bits. **That limit is a choice between these two rows.** Our first was 1, and it sent the ventricles near a fit to a dense run, for 3.6 dense passes.
+
+## The search
+Each climb compares 25 to 50 jobs with their dense runs, half of them forward jobs. So the jobs are far from independent. The aim was 20,000 on the final rule, and **that was missed.**
+
+| the rule | jobs | climbs | the worst result, of its bound | climbs with a false claim |
+|---|---|---|---|---|
+| release 0.6.0 | 1,932 | 52 | 0.54 | not asked; 5 had other times |
+| without the sum of flips | 5,903 | 176 | 0.04 | 1 |
+| with a limit of 1 | 3,138 | 103 | under 0.03 | 0 |
+| **with 1.05** | 7,230 | 235 | under 0.03 | 0 |
+
+It has no ten Tusscher cells and no fits, and its grids are at most three cells deep.
+
+## What it costs
+A pass is the cell-steps of one dense forward pass. No job below ran twice, and none was timed on a quiet machine.
+
+| gradient | 0.6.0: forward share, passes | now | times as many |
+|---|---|---|---|
+| the ventricles at 0.25 mm, far from a fit | 0.189, 0.527 | 0.216, 0.644 | 1.22 |
+| the same, near a fit | 0.213, and about 0.58 by [the core's share](band-core.md#what-it-gains) | 0.216, 0.644 | about 1.11 |
+| `bench larchmont --shape 256 256 64` | 0.340, 0.989 | 0.466, 1.393 | 1.41 |
+
+The slab pays more than the 1.2 that we expected, since both shortcuts had gained there. Its plan for 512 x 512 x 256 cells needs six small machines to recompute once, for five. A fit's trial steps keep their band.
