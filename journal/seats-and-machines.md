@@ -32,6 +32,6 @@ Every doubt makes the hash differ, which costs a wait that `--name` ends.
 Writing it down showed one fault. The kind of seed was set before `enter`, which can refuse. A life could then keep the seed of a refused founding, and use it in an ordinary restart: a setback without its leap. It was found by reading, and not reproduced. The seed is now an argument of `enter`.
 
 No invariant broke on the seeded model, and no run failed: 2,000 seeds with one bad disk, 600 with two empty ones, 500 in two zones, and 100 each of three campaigns of forks and orders.
-The seeded faults deal no new machines, so only stories test `fills`. With the address as its only evidence, both stories of a late keeper lose a confirmed write.
+The seeded faults dealt no new machines then, so only stories tested `fills`. With the address as its only evidence, both stories of a late keeper lose a confirmed write.
 
 **Tests.** `GuardStory.ANewMachineAtALateKeepersAddressDoesNotStandInForIt` and its neighbours, and `test_another_machine_fills_a_keepers_seat_only_by_its_name`.

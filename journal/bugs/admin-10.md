@@ -16,7 +16,7 @@ The systemd template no longer gives `--name %l`. A given name fills a seat on a
 | Waiting a minute before an emptied seat counts | The keeper may be later than that |
 | Judging by the other two disks | They are the same as when the first had lagged too, and the third's disk was really emptied. That restart is promised |
 
-**Tests.** `GuardStory.NorDoesACloneWithThatKeepersHardwareAddresses`, and `GuardFaults.NorDoesItAmongNewMachinesAndClones`, which deals both among the seeded faults. The tester's case runs in network namespaces. The firmware's ids and permanent addresses were not tried on a cloned machine.
+**Tests.** `GuardStory.NorDoesACloneWithThatKeepersHardwareAddresses`, and `GuardFaults.NorDoesItAmongNewMachinesAndClones`, which deals both among the seeded faults. It holds on 200 seeds, and loses writes on 8 of 40 without the fix. Its first form left the lag and the old disk to chance, and caught nothing in 160 seeds. The tester's case runs in network namespaces. The firmware's ids and permanent addresses were not tried on a cloned machine.
 
 **Cost.** Nine bytes for each seat. A container that is made anew, and has lost its disk too, needs `--name`.
 

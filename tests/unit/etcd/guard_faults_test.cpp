@@ -36,12 +36,14 @@ class Faults {
     if (cluster_.begin() && cluster_.nodes[0].serves()) cluster_.nodes[0].replica->lead();
   }
 
-  /// After some power cuts, a new machine or a clone comes up in the place of a late one.
+  /// Most rounds begin with a power cut, after which a new machine or a clone stands in for a
+  /// keeper.
   void use_stand_ins() { has_stand_ins_ = true; }
 
   Ending run() {
     for (int round = 0; round < 3; ++round) {
       spoiled_ = round == 0 ? bad_disks_ : 0;
+      if (has_stand_ins_ && round > 0) cut_power_after_a_lag();
       for (int count = 0; count < 25; ++count) {
         strike();
         cluster_.world.run_for(random_.up_to(random_.chance(0.15) ? 20s : 1s));
@@ -76,10 +78,25 @@ class Faults {
   void cut_power(std::size_t index) {
     for (ModelNode& node : cluster_.nodes) ModelCluster::kill(node);
     spoil(cluster_.nodes[index], old_disks_[index]);
-    if (has_stand_ins_) stand_in_for(cluster_.nodes[random_.below(cluster_.nodes.size())]);
     for (ModelNode& node : cluster_.nodes) {
       if (random_.chance(0.7)) cluster_.start(node);
     }
+  }
+
+  /// One keeper lags, one has an old disk, and one is late. Any two of them may be the same.
+  void cut_power_after_a_lag() {
+    const std::vector<NodeName> keepers = cluster_.keepers();
+    const auto any_keeper = [&]() -> ModelNode& {
+      const auto name = [](const ModelNode& node) { return node.host.name(); };
+      return *std::ranges::find(cluster_.nodes, random_.one_of(keepers), name);
+    };
+    ModelNode& spoilt = any_keeper();
+    const ModelDisk old = spoilt.disk;
+    ModelCluster::kill(any_keeper());
+    cluster_.world.run_for(random_.up_to(3s));
+    for (ModelNode& node : cluster_.nodes) ModelCluster::kill(node);
+    spoil(spoilt, {old});
+    stand_in_for(any_keeper());
   }
 
   /// It uses up no bad disk, since the late machine returns, unless the other has got a seat.
@@ -87,9 +104,9 @@ class Faults {
     ModelCluster::kill(node);
     const auto late = std::tuple(std::exchange(node.disk, {}), node.hardware, node.instance);
     node.instance += 2;
-    if (random_.chance(0.5)) node.hardware += 2;
+    if (random_.chance(0.3)) node.hardware += 2;
     end_faults();
-    cluster_.world.run_for(random_.up_to(8s));
+    cluster_.world.run_for(3s + random_.up_to(5s));
     for (ModelNode& each : cluster_.nodes) ModelCluster::kill(each);
     if (node.disk.entered.seats.empty()) std::tie(node.disk, node.hardware, node.instance) = late;
   }
@@ -162,7 +179,7 @@ TEST(GuardFaults, NorDoesItInTwoZones) {
 
 TEST(GuardFaults, NorDoesItAmongNewMachinesAndClones) {
   spdlog::set_level(spdlog::level::off);
-  for (const std::uint64_t seed : seeds(10)) {
+  for (const std::uint64_t seed : seeds(25)) {
     Faults faults(seed, 1);
     faults.use_stand_ins();
     const Ending ending = faults.run();

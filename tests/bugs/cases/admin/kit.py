@@ -19,7 +19,7 @@ def conclude(name, wrong, right):
 
 @contextlib.contextmanager
 def new_lab(**options):
-    """A cluster in its first start, so its first job has the id 1."""
+    """A cluster that has just started on empty folders."""
     with lab(archive=False, **options) as c:
         c.destroy()
         c.start()
