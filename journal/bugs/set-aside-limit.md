@@ -14,3 +14,6 @@
 
 ## The run's end
 Another lead of those runs: the fit moved its 24 starts by up to 0.7 ms, which put 0.26% of the points beyond the run's end, and the verdict failed. Points that are due within 1 ms of the end, in the RMS, no longer fail it. `test_only_points_that_are_due_well_after_the_run_fail_the_verdict` shows that.
+
+## The predicted map
+A third lead: on a full map, `predicted_0` was 0.11 ms from the truth, and the fitted beat 0.02. Kriging uses 262,144 points, and so adds their noise to a fit that has seen all. If a fit of more points leaves only noise, the map is now the fitted beat. Its scores are still those of the kriged one.

@@ -12,8 +12,10 @@ using fit::Combine;
 using fit::Map;
 using fit::Pair;
 
-/// Over both the guess and the rest of the tissue.
+/// Over the guess, over the mean, and over the tissue within `background` mm, which a smooth
+/// field's peak is not.
 constexpr double least_excess = 1.6;
+constexpr double background = 5;
 /// Of the tissue. More is no patch, but the healthy part of tissue that the guess takes for scar.
 constexpr double most_fast_share = 0.25;
 constexpr double fast_width = 0.5;  // mm
@@ -26,6 +28,18 @@ constexpr double least_guess = 1e-12;
 
 const std::string fast_name = "fast.patch";
 const std::string ratio_name = "fast.ratio";
+
+/// Keeps the marked cells whose logarithm exceeds its background's by so much, and counts them.
+Ops keeping_contrast(double excess) {
+  const std::string around = "fast.around";
+  Ops ops{sweep::Copy{ratio_name, around}};
+  add_blur(around, background, ops);
+  ops.insert(ops.end(),
+             {Combine{around, {{1, ratio_name}, {-1, around}}, -excess}, Map{Map::positive, around},
+              Pair{fast_name, Pair::product, fast_name, around}, fit::Drop{{around}},
+              fit::SumRegions{fast_name}});
+  return ops;
+}
 
 }  // namespace
 
@@ -49,13 +63,19 @@ Routine doubt_fast_patches(const Fitted& fitted) {
   ops.emplace_back(fit::SumRegions{fast_name});
   Values sums;
   co_await fitted.fit.add_up(std::move(ops), sums);
-  const double least = std::max(sums[0] / sums[1], 0.0) + fields * model::log(least_excess);
-  ops = {Combine{fast_name, {{1, fast_name}}, -least}, Map{Map::positive, fast_name},
-         fit::SumRegions{fast_name}};
+  const double cells = sums[1];
+  const double excess = fields * model::log(least_excess);
+  ops = {Combine{ratio_name, {{1, fast_name}}},
+         Combine{fast_name, {{1, fast_name}}, -excess - std::max(sums[0] / cells, 0.0)},
+         Map{Map::positive, fast_name}, fit::SumRegions{fast_name}};
   co_await fitted.fit.add_up(std::move(ops), sums);
+  double in_patches = 0;
+  if (sums[0] > 0 && sums[0] <= most_fast_share * cells) {
+    co_await fitted.fit.add_up(keeping_contrast(excess), sums);
+    in_patches = sums[0];
+  }
   ops = {fit::Drop{{ratio_name}}};
-  const bool has_patch = sums[0] > 0 && sums[0] <= most_fast_share * sums[1];
-  if (has_patch) {
+  if (in_patches > 0) {
     add_blur(fast_name, surroundings, ops);
     ops.insert(ops.end(),
                {Combine{fast_name, {{1, fast_name}}, -least_near_share},
@@ -64,13 +84,14 @@ Routine doubt_fast_patches(const Fitted& fitted) {
   }
   ops.emplace_back(fit::Drop{{fast_name}});
   co_await fitted.fit.settle(std::move(ops));
-  if (!has_patch) co_return;
+  if (in_patches == 0) co_return;
   fitted.ending.verdict.remark(
       Concern::fast_patch,
-      fmt::format("{:.2g}% of the tissue conducts over {} times as well as both the guess and the "
-                  "rest. A site that the job lacks would look the same, so the trust there is "
-                  "halved: add a stimulus in that patch, and compare the residuals.",
-                  100 * sums[0] / sums[1], least_excess));
+      fmt::format(
+          "{:.2g}% of the tissue conducts over {} times as well as both the guess and its "
+          "surroundings. A site that the job lacks would look the same, so the trust there is "
+          "halved: add a stimulus in that patch, and compare the residuals.",
+          100 * in_patches / cells, least_excess));
 }
 
 }  // namespace adhex::driver

@@ -29,6 +29,15 @@ constexpr std::uint64_t most_kriged_points = 1 << 18;
 /// The correlation of neighbouring residuals above which the model may be what is wrong.
 constexpr double least_pattern = 0.12;
 
+/// A fit that has left only noise in more points than are kriged can't be bettered from a part of
+/// them.
+bool outdoes_kriging(const Result& result, int beat) {
+  constexpr double pattern_of_noise = 0.015;
+  const fit::Findings& found = *findings_of(result, beat, model::Output::times);
+  return found.fitted() > most_kriged_points && found.unexplained.empty() &&
+         found.correlation.value_or(1) < pattern_of_noise;
+}
+
 /// From the cells around `place` that have a time. NaN if none has.
 double time_at(const Grid& grid, const Canvas& times, const Point& place) {
   Index low;
@@ -228,6 +237,7 @@ void add_predicted_map(Result& result, int beat,
   // Tissue that no front reached is dead, unless the recording says otherwise.
   const bool fills_all = std::ranges::any_of(
       evidence.points, [](const auto& point) { return std::isnan(point.simulated); });
+  const bool keeps_the_fit = outdoes_kriging(result, beat);
   const Partition partition = problem.partition();
   parallel_for(partition.blocks().size(), threads, [&](std::size_t id) {
     const FlushSubnormals flush_here;
@@ -241,7 +251,8 @@ void add_predicted_map(Result& result, int beat,
       double time = times[cell] + result.outcome.beats[beat].offset;
       if (std::isnan(time) && !fills_all) return;
       const Lattice::Reading reading = lattice.reading_at(problem.grid.position(cell));
-      time = (std::isnan(time) ? lattice.time_at(reading) : time) + reading.of(map.corrections);
+      if (std::isnan(time) || !keeps_the_fit)
+        time = (std::isnan(time) ? lattice.time_at(reading) : time) + reading.of(map.corrections);
       const double half = reading.of(map.half_widths);
       made[0][cell] = time;
       made[1][cell] = time - half;
@@ -250,6 +261,7 @@ void add_predicted_map(Result& result, int beat,
   });
   for (std::size_t i = 0; i < names.size(); ++i) canvases[names[i]] = made[i];
   result.predicted[beat] = map.scores;
+  if (keeps_the_fit) result.predicted[beat].physics = 1;
 }
 
 }  // namespace adhex::formats
