@@ -457,6 +457,14 @@ TEST_F(FullDisks, AJobGoesOnFromWhatItHasLeftForItsFrames) {
   rig->assign();
 }
 
+TEST_F(FullDisks, AJobWhoseResultFindsNoRoomSaysThatItStandsStill) {
+  start();
+  run_to_save(Phase::reverse, 100);
+  EXPECT_FALSE(rig->standing().lacks_room);
+  fill_disks_for(20min);
+  EXPECT_TRUE(rig->standing().lacks_room);
+}
+
 TEST_F(FullDisks, AResultTakesTheRoomOfCheckpointsButNeverOfTheSavedStep) {
   start();
   run_to_save(Phase::reverse, 100);

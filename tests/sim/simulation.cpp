@@ -177,6 +177,7 @@ class Story {
     check_results();
     faults_.heal();
     is_archive_healed_ = true;
+    if (plan_.trial == Trial::calm) widen_disks();
     check_tidying();
     if (plan_.shape.uses_archive) check_archive();
     return verdict();
@@ -254,6 +255,12 @@ class Story {
       disk.whole = disk.capacity = room / matched * random.one_of(std::array{1, 1, 1, 2, 50});
     }
     world_.run_for(15s);
+  }
+
+  /// Third copies must then come back.
+  void widen_disks() {
+    for (SimNode& node : cluster_.nodes())
+      node.host.disk().whole = node.host.disk().capacity = SimDisk::usual_capacity;
   }
 
   void weather_drains() {

@@ -187,6 +187,8 @@ void FakeServices::tick(JobId job, Epoch epoch) {
   run.standing.lack = stage_.stranded.contains(job) ? Lack::stranded : stage_.lack;
   const auto stuck = std::ranges::find_first_of(nodes, stage_.stuck);
   run.standing.stuck = stuck == nodes.end() ? std::nullopt : std::optional(*stuck);
+  run.standing.lacks_room = stage_.crowded.contains(job);
+  if (run.standing.lacks_room) return;
   if (run.standing.stuck || run.standing.lack != Lack::none) return;
   advance(run);
   const auto hanging = std::ranges::find_first_of(nodes, stage_.hanging);

@@ -43,6 +43,14 @@ TEST_F(OneAtATime, AJobThatCannotSaveKeepsItsTurnUntilItCan) {
   start_of(his, 1, 5s);
 }
 
+TEST_F(OneAtATime, AJobThatWaitsForRoomGivesUpItsMachinesOnlyIfTheyAreWanted) {
+  stage.unsaved = stage.crowded = {1};
+  const JobId hers = run_long(alice);
+  world.run_for(5min);
+  EXPECT_EQ(epochs(hers), 1U);
+  start_of(submit(bob, taking(5000)), 1, 2s);
+}
+
 TEST_F(OneAtATime, ATurnIsCalledOffOnceItsSavesFail) {
   stage.save_every = 1min;
   const JobId hers = run_long(alice);
