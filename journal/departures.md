@@ -19,3 +19,8 @@ The first try freed checkpoints at the first failed save. Two fault tests showed
 Third copies could have been kept out of the checkpoints' room from the start. But how much room jobs will want is not known, so they make way on demand instead.
 
 Counting third copies as room in a node's check of its own disk failed too. One of two zones holds its only copy of each piece, and can give up none. The warning of a full zone was then missing.
+
+## Resizes
+A simulated run showed a job that was stopped 186 times for more machines, and got none. The scheduler planned the resize after it had found the waiting jobs that can't use their dues, and placed the job before that. The job now gets the size that it was stopped for. After a resize that changes nothing, it waits ever longer for the next.
+
+A banded job that went from 64 machines to its unit of 29 recomputed 1.8 times, while new jobs on 29 recomputed once. It had kept each block that could stay. On under half of its nodes it is now dealt anew.

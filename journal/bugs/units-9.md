@@ -7,3 +7,5 @@
 **Fix.** A unit also has its machines, and a job gets at least those. A unit is also made anew when the cluster's size changes by a quarter.
 
 **Test.** `FewBlocks.GetTheMachinesWhoseMemoryTheyNeedHoweverManyThreadsOneHas`.
+
+The planner also left machines unused that added only memory. Where the unit needs them, it now weighs a plan on all of them too.

@@ -115,7 +115,7 @@ void Scheduler::go_on() {
         epochs_.interrupt(live, live.move.cause, {});
       continue;
     }
-    live.turn.is_resized = false;
+    live.turn.resized_to.reset();
     // One that was left to end keeps its turn if the other no longer needs it.
     if (!live.turn.given_to) continue;
     const auto heir = job_table_.live().find(*std::exchange(live.turn.given_to, std::nullopt));
@@ -244,9 +244,7 @@ void Scheduler::resume(LiveJob& live, Pass& pass) {
   if (holds_nodes(live)) pass.occupancy.subtract(live);
   avoid_all_it_can(live);
   const double size = pass.allotment.size_of(live, pass.occupancy);
-  const bool is_resized = std::exchange(live.turn.is_resized, false);
-  std::optional<Plan> plan =
-      is_resized ? placer_.on_its_own(live, pass.occupancy, size) : std::nullopt;
+  std::optional<Plan> plan = live.turn.resized_to ? plan_resized(live, size, pass) : std::nullopt;
   if (!plan) plan = placer_.next(live, pass.occupancy, more);
   if (!plan) plan = placer_.on_its_own(live, pass.occupancy, size);
   if (!plan) {
@@ -255,6 +253,22 @@ void Scheduler::resume(LiveJob& live, Pass& pass) {
     begin(live, std::move(*plan), pass);
   }
   if (!live.run.active) pass.held.insert(live.id);
+}
+
+/// Its `size` may be less than it was stopped for, since this pass has yet to find the waiting jobs
+/// that can't use their dues. If it gains nothing all the same, it waits ever longer to try again.
+std::optional<Plan> Scheduler::plan_resized(LiveJob& live, double size, const Pass& pass) const {
+  constexpr int most_doublings = 7;
+  placement::Turn& turn = live.turn;
+  size = std::max(size, std::exchange(turn.resized_to, std::nullopt).value());
+  std::optional<Plan> plan = placer_.on_its_own(live, pass.occupancy, size);
+  if (plan && plan->placement.nodes.size() != live.run.placement.nodes.size()) {
+    turn.vain_resizes = 0;
+  } else {
+    const int doublings = std::min(turn.vain_resizes++, most_doublings);
+    turn.planned_until = host_.now() + between_vain_plans * (1 << doublings);
+  }
+  return plan;
 }
 
 /// If the others would recompute far more, it keeps what it has for a while. Otherwise this notes
@@ -551,7 +565,7 @@ bool Scheduler::resize(LiveJob& live, bool grows, const Pass& pass) {
     return false;
   }
   if (threads < placement::enough_of_due * size) unit.most = threads;
-  live.turn.is_resized = true;
+  live.turn.resized_to = grows ? size : 0;
   epochs_.yield(live, grows ? "it gets more machines" : "it gave back machines for other jobs");
   return true;
 }

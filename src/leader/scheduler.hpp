@@ -59,6 +59,8 @@ class Scheduler {
   void forget_wants(placement::LiveJob& live);
   bool gathering() const;
   void resume(placement::LiveJob& live, Pass& pass);
+  std::optional<placement::Plan> plan_resized(placement::LiveJob& live, double size,
+                                              const Pass& pass) const;
   bool awaits_lost_node(placement::LiveJob& live, const placement::Plan& plan, Pass& pass);
   void avoid_all_it_can(placement::LiveJob& live);
   void admit_in_lane(placement::LiveJob& live, Pass& pass);

@@ -117,9 +117,11 @@ struct Turn {
   std::array<JobId, 2> passed{};         ///< The first large and small jobs in line, as it began.
   Duration waited{};                     ///< As its user's next job, before it began.
   bool is_later = false;                 ///< Than its first.
-  bool is_resized = false;               ///< Its epoch is to end, and the next gets its due.
-  Duration planned_until{};              ///< Since it found no plan of another size.
-  bool was_given = false;                ///< By a job that stopped for it.
+  std::optional<double>
+      resized_to;            ///< Its epoch is to end, and the next gets at least these threads.
+  Duration planned_until{};  ///< Since it found no plan of another size.
+  int vain_resizes = 0;      ///< In a row, after which it had as many nodes as before.
+  bool was_given = false;    ///< By a job that stopped for it.
   std::optional<JobId> given_to;  ///< Its turn has ended for that job, behind which it waits.
   /// What it was waiting for by then, if it computed nothing, and until that may have come.
   enum class Idled : std::uint8_t { no, for_caller, for_disks };

@@ -140,8 +140,9 @@ std::optional<Plan> Placer::plan_on(const LiveJob& live, std::vector<Candidate> 
   const control::Demand& demand = live.demand;
   std::optional<Plan> plan =
       plan_around(detector_.cuts(), fit_for(live, std::move(candidates)), [&](const auto& nodes) {
-        return aim == Aim::speed ? plan_teams(live, nodes, spread_)
-                                 : mend_plan(as_placed(demand, previous), nodes, previous);
+        if (aim == Aim::least_change)
+          return mend_plan(as_placed(demand, previous), nodes, previous);
+        return plan_teams(live, nodes, aim == Aim::speed ? spread_ : Spread::all);
       });
   if (plan && would_waste(*plan, live)) return std::nullopt;
   if (plan) plan->weights = weights_of(demand, plan->placement);
@@ -191,6 +192,11 @@ std::optional<Plan> Placer::on_its_own(const LiveJob& live, const Occupancy& oth
     const auto whole = static_cast<std::size_t>(std::ranges::count_if(some, is_whole));
     const bool is_unit = whole >= fewest && 1.0 * whole * unit.machine.threads >= unit.least;
     std::optional<Plan> plan = plan_on(live, some);
+    if (plan && is_unit && plan->nodes.size() < fewest) {
+      plan = quicker_of(std::move(plan),
+                        plan_on(live, first_with(0, 0, fewest, some), Aim::all_memory), 1, live,
+                        others);
+    }
     // It is due no more than its unit, even if it has outgrown that.
     if (plan && is_unit && (counts_on_band || are_all)) return plan;
     if (has_room_to_work(plan, live, others)) return plan;

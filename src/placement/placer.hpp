@@ -48,7 +48,7 @@ class Placer {
   std::optional<Plan> better(const LiveJob& live, const Occupancy& others, double more) const;
 
  private:
-  enum class Aim : std::uint8_t { speed, least_change };
+  enum class Aim : std::uint8_t { speed, all_memory, least_change };
   /// Without those on which the job has failed, or would stall.
   std::vector<Candidate> fit_for(const LiveJob& live, std::vector<Candidate> candidates) const;
   bool has_room_to_work(const std::optional<Plan>& plan, const LiveJob& live,

@@ -287,7 +287,11 @@ std::optional<Plan> make_plan(const Demand& demand, std::vector<Candidate> candi
   rank(candidates, demand, previous);
   const std::optional<Deal> fresh = complete(Deal(demand, candidates), candidates.size(), spread);
   if (!fresh) return std::nullopt;
-  if (previous.nodes.empty()) return fresh->plan(previous);
+  // On under half of its nodes most blocks move anyway. Those that stayed would scatter the others,
+  // and a band's blocks would then need more memory than its unit has.
+  const bool shrinks =
+      !demand.awake.shares.empty() && 2 * candidates.size() < previous.nodes.size();
+  if (previous.nodes.empty() || shrinks) return fresh->plan(previous);
   const double exchange = fresh->used() > 1 ? demand.exchange_seconds : 0;
   const Deal staying = stay(demand, candidates, previous, fresh->seconds() - exchange);
   const std::optional<Deal> kept = complete(staying, candidates.size(), spread);

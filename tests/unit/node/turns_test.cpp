@@ -113,6 +113,31 @@ TEST_F(OneAtATime, ATurnEndsInTimeThoughLeadersComeAndGo) {
   EXPECT_GT(epochs(his), 0U);
 }
 
+/// A job that waits is due a thread, but can't use it, and another holds more than its due.
+TEST(Resizes, GiveAJobWhatItWasStoppedFor) {
+  Job tall = job_of({1, 1, 1}, {128, 128, 128}, 400'000);
+  tall.resources.save_every = 0;
+  const std::uint64_t memory = room_for(0.9, tall);
+  FakeCluster cluster({.nodes = 5, .memory = memory});
+  cluster.memories["n4"] = room_for(1.8, tall);
+  cluster.restart("n4");
+  cluster.world.run_for(5s);
+  const auto forward = [](double seconds, int blocks) {
+    Job job = job_taking(4 * seconds, {blocks, 1, 1});
+    job.kind = JobKind::forward;
+    return job;
+  };
+  cluster.start_of(cluster.submit({"x"}, tall));
+  cluster.stage.seem_done = {2};
+  cluster.start_of(cluster.submit({"y"}, forward(58, 2)));
+  cluster.world.run_for(2s);
+  cluster.start_of(cluster.submit(cy, forward(32, 1)));
+  const JobId id = cluster.submit(alice, forward(5000, 2));
+  cluster.submit(bob, tall);
+  ASSERT_EQ(cluster.start_of(id).assignment.shares.size(), 1U);
+  EXPECT_EQ(cluster.start_of(id, 2, 5min).assignment.shares.size(), 2U);
+}
+
 TEST(Notices, SendAllJobsOffANodeAtOnceSavedOrNot) {
   FakeCluster cluster({.nodes = 5, .threads = 32});
   for (int job = 0; job < 80; ++job)

@@ -154,23 +154,25 @@ TEST_F(Units, EachBeatOfALoneJobGetsOne) {
 }
 
 TEST(FewBlocks, GetTheMachinesWhoseMemoryTheyNeedHoweverManyThreadsOneHas) {
-  const Job job = job_taking(200, {4, 1, 1});
-  const control::Demand demand = placement::demand_of(job);
-  const std::uint64_t memory = demand.total().ample / 3;
+  const Job job = placement::larchmont_gradient({256, 256, 128}, {2, 2, 1});
+  const std::uint64_t memory = placement::demand_of(job).total().least() * 9 / 8;
   FakeCluster cluster({.nodes = 4, .threads = 4, .memory = memory});
-  const auto unit = demand.planner().fewest_machines({memory, any_disk, 4}, 1).value();
-  ASSERT_GE(unit, 2U);
   for (int user = 0; user < 3; ++user) cluster.submit({std::to_string(user)}, job);
   for (JobId id = 1; id <= 3; ++id) {
     EXPECT_TRUE(cluster.wait(id, 1h).released);
     for (const Stage::Start& start : cluster.stage.starts[id])
-      EXPECT_FALSE(saves::CheckpointPlan(start.assignment).whole().work.advances_again) << id;
+      EXPECT_EQ(start.assignment.shares.size(), 4U) << id;
   }
 }
 
 TEST(SmallMachines, RunAsManyBandedJobsAsTheyHaveUnits) {
-  FakeCluster cluster({.nodes = 76, .memory = std::uint64_t{3200} << 20});
+  const std::uint64_t memory = std::uint64_t{3200} << 20;
   const Job job = placement::larchmont_gradient({512, 512, 256}, {4, 4, 4});
+  const control::Demand demand = placement::demand_of(job);
+  const auto fewest =
+      static_cast<int>(demand.planner().fewest_machines({memory, 1ULL << 40, 1}, 1).value());
+  const int unit = fewest + fewest / 10;
+  FakeCluster cluster({.nodes = 3 * unit + 1, .memory = memory});
   for (const char* user : {"a", "b", "c"}) cluster.submit({user}, job);
   cluster.world.run_for(10s);
   for (JobId id = 1; id <= 3; ++id) {
