@@ -29,7 +29,7 @@ struct Stage {
   std::set<JobId> unsound;
   std::set<JobId> seem_done;          ///< They show 100% all along.
   std::set<JobId> unsaved;            ///< They can't save.
-  std::set<JobId> crowded;  ///< They stand still for lack of room on the disks.
+  std::set<JobId> crowded;            ///< They stand still for lack of room on the disks.
   bool counts_beats = false;          ///< In positions, as a forward run does.
   std::vector<JobId> on_one_machine;  ///< Some piece of each of these is. 0 stands for inputs.
   std::set<ItemId> items_on_one_machine;
