@@ -283,8 +283,9 @@ TEST(Disks, AreKeptForAJobThatWaitsForItsTurn) {
   const JobId hers = cluster.submit(alice, large);
   cluster.start_of(hers);
   const JobId his = cluster.submit(bob, large);
-  const JobId brief = cluster.submit({"cy"}, with_result_of(2, 20));
-  cluster.start_of(brief);
+  Job brief = with_result_of(2, 20);
+  brief.resources.save_every = 0;  // So that it claims next to nothing itself.
+  cluster.start_of(cluster.submit({"cy"}, brief));
   cluster.world.run_for(5s);
   ASSERT_THAT(cluster.status(hers).nodes, ::testing::IsEmpty());
   EXPECT_THAT(cluster.status(his).waits_for, HasSubstr("room on the disks"));
