@@ -337,6 +337,15 @@ std::optional<Plan> Placer::better(const LiveJob& live, const Occupancy& others,
   std::erase_if(nodes, [&](const Candidate& node) { return others.of(node.name).node->slow_link; });
   std::optional<Plan> plan = quicker_of(relief(live, others, nodes), plan_on(live, nodes),
                                         cost::worth_another_plan, live, others);
+  // Those plans keep a node that the job shares, though as many free ones may be far quicker.
+  std::vector<Candidate> unshared = nodes;
+  const auto is_shared = [&](const Candidate& node) { return !others.of(node.name).jobs.empty(); };
+  const std::size_t size = live.run.placement.nodes.size();
+  if (std::erase_if(unshared, is_shared) > 0 && unshared.size() >= size) {
+    unshared.resize(size);
+    plan = quicker_of(std::move(plan), plan_on(live, unshared), cost::worth_another_plan, live,
+                      others);
+  }
   if (nodes.size() != 1 || !others.of(nodes.front().name).straggles) return plan;
   std::vector<Candidate> sound = others.candidates(live.job, Occupancy::Scope::up);
   std::erase_if(sound, [&](const Candidate& node) { return others.of(node.name).straggles; });
