@@ -10,6 +10,6 @@
 
 **Not chosen.** Waiting for a second voter. A cluster may have no second machine, and only a leader's view could say so. If the disk goes between the two moments, the keepers wait for the operator, and serve no old records.
 
-**Tests.** `Lines.NorIsItConfirmedUntilThen`. `Lines.KeepersWaitForANodeThatIsCutOffAsItRestores` had demanded such a confirmation on its way, and now demands the error.
+**Tests.** `Lines.NorIsItConfirmedUntilThen`. `Lines.KeepersWaitForANodeThatIsCutOffAsItRestores` had demanded such a confirmation on its way, and now demands the error. Four long cases that cut the keeper off in the same way now take either exit code, and judge what follows as before.
 
 **Cost.** None while the keepers answer.

@@ -17,7 +17,7 @@ with lab(4) as c:
     c.running["h0"].send_signal(signal.SIGSTOP)
     c.kill("h1", "h2")
     c.running["h0"].send_signal(signal.SIGCONT)
-    assert order.wait(90) == 0
+    assert order.wait(90) in (0, 1)  # It confirms only if a keeper has heard of it in time.
     time.sleep(8)
     print((c.status() or {}).get("warnings"))
     if CONTROL:

@@ -1,5 +1,5 @@
 """Four machines. As a `restore` on h0 founds, the network splits into h0, h3 and h1, h2. The
-command succeeds. If h3 does not become the second keeper, the network heals. A result is saved.
+command ends. If h3 does not become the second keeper, the network heals. A result is saved.
 Then comes a power cut in which h0 loses its disk, and h3 boots last. Two keepers bear one empty
 disk, so the result must be served. With `control` the network always heals before the power cut."""
 
@@ -20,7 +20,7 @@ with lab(4) as c:
     c.running["h0"].send_signal(signal.SIGSTOP)  # Setting the rules may take too long.
     c.cut(["h0", "h3"], ["h1", "h2"])
     c.running["h0"].send_signal(signal.SIGCONT)
-    assert order.wait(90) == 0
+    assert order.wait(90) in (0, 1)  # It confirms only if a keeper has heard of it in time.
     file = file_that_reaches(c, ["h0", "h3"])
     if not until(lambda: (s := c.status(file=file)) and len(s["keepers"]) > 1, 40):
         c.heal()

@@ -2,7 +2,6 @@
 restores the backup, sees the mistake, and restores the records that were set aside. "Neither
 deletes anything", so the result must be there again."""
 
-import os
 import shutil
 import time
 
@@ -22,10 +21,8 @@ with cluster(3) as c:
         return {f for n in c.nodes for f in c.data(n).glob(f"pieces-1/precious-{id}-*")}
 
     of_result = files()
-    c.one("records", "restore", c.root / "old.bak", "--data", c.data("n0"))
-    newer = shutil.copy(
-        max(c.data("n0").glob("records/set-aside/*"), key=os.path.getmtime), c.root / "newer.bak"
-    )
+    said = c.one("records", "restore", c.root / "old.bak", "--data", c.data("n0"))
+    newer = shutil.copy(said["set_aside"], c.root / "newer.bak")
     all_up(c)
     time.sleep(10)
     left = len(of_result & files())

@@ -20,7 +20,7 @@ with lab(4) as c:
     c.running["h0"].send_signal(signal.SIGSTOP)  # Setting the rules may take too long.
     c.cut(["h0", "h3"], ["h1", "h2"])
     c.running["h0"].send_signal(signal.SIGCONT)
-    assert order.wait(90) == 0
+    assert order.wait(90) in (0, 1)  # It confirms only if a keeper has heard of it in time.
     file = file_that_reaches(c, ["h0", "h3"])
     time.sleep(3)
     print("after the first:", (c.status(file=file) or {}).get("warnings"))

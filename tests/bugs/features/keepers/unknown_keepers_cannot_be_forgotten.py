@@ -27,7 +27,7 @@ with lab(1) as c:
     order = c.spawn("records", "restore", backup, "--data", c.data("h0"), at="h0")
     assert until(lambda: c.log("h0").count("founding generation") > foundings, 60, 0.002)
     c.kill("h1", "h2", number=signal.SIGKILL)
-    assert order.wait(90) == 0
+    assert order.wait(90) in (0, 1)  # It confirms only if a keeper has heard of it in time.
     time.sleep(3)
     print(until(c.status, 30)["warnings"])
     replies = [said(c("cluster", "forget", host)) for host in ("h1", "h2")]
