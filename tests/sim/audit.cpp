@@ -344,7 +344,7 @@ void Audit::check_shown(JobId id) {
 // epoch are bounded by the work audit, so they can't hide a job that never ends.
 void Audit::saw_round(JobId id, Epoch epoch) {
   const History& history = jobs_[id];
-  if (history.job.resources.save_every && epoch == history.furthest_epoch)
+  if ((history.job.resources.save_every || has_tight_disks_) && epoch == history.furthest_epoch)
     last_advance_ = cluster_.world().now();
 }
 

@@ -27,6 +27,9 @@ class Audit {
   /// A fault took this file from the machine, so its lack is not the cluster's doing.
   void excuse(const std::string& file, const std::string& machine);
 
+  /// Jobs may then rightly compute for long without a save.
+  void note_tight_disks() { has_tight_disks_ = true; }
+
   void saw_submitted(const std::string& token, JobId id);
   /// `asked` is when the call was first made.
   void saw_status(const JobStatus& status, Duration asked);
@@ -108,6 +111,7 @@ class Audit {
   std::map<JobId, control::RecordedSaves> recorded_;
   Copies excused_;
   std::set<NodeName> recorded_down_;
+  bool has_tight_disks_ = false;
   std::size_t saves_ = 0;
   Duration last_advance_{};
   std::size_t fallbacks_ = 0;

@@ -254,6 +254,7 @@ class Story {
       SimDisk& disk = node.host.disk();
       disk.whole = disk.capacity = room / matched * random.one_of(std::array{1, 1, 1, 2, 50});
     }
+    audit_.note_tight_disks();
     world_.run_for(15s);
   }
 
