@@ -29,6 +29,7 @@ enum class Concern : std::uint8_t {
   overhang = 14,
   error_bars = 15,
   fast_patch = 16,
+  one_sided_wall = 17,
 };
 
 struct Verdict {

@@ -149,6 +149,9 @@ enum class FitCheck : std::uint8_t {
   none_left = 6,
   unexplained_patches = 7,
   fast_patches = 8,
+  sparse_rims = 9,
+  one_sided_walls = 10,
+  steep_fields = 11,
 };
 
 /// Lowers the trust where the result may have another cause than the tissue.

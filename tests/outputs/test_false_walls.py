@@ -99,7 +99,8 @@ def test_a_scar_hides_no_false_rim_from_thirty_electrodes(margin):
     assert (false.mean() > 0.1) == (margin > 0)
     assert ("goes on beyond" in fit.info["verdict"]) == (margin > 0)
     trusted = fit["trust"][..., 0] > 0.5
-    assert (false & trusted).mean() < 0.02 if margin else trusted.mean() > 0.4
+    healthy = trusted & (from_scar > 2)
+    assert (false & trusted).mean() < 0.02 if margin else healthy.mean() > 0.2
 
 
 def test_a_false_rim_has_no_trust_where_the_front_grazes_the_edge():

@@ -12,7 +12,7 @@ struct NumberedCheck {
 };
 
 /// In the order in which they run.
-constexpr std::array<NumberedCheck, 8> checks{{
+constexpr std::array<NumberedCheck, 11> checks{{
     {FitCheck::rims, check_rims},
     {FitCheck::walls, check_walls},
     {FitCheck::rivals, try_rivals},
@@ -21,6 +21,9 @@ constexpr std::array<NumberedCheck, 8> checks{{
     {FitCheck::overhangs, doubt_overhangs},
     {FitCheck::unexplained_patches, doubt_unexplained_patches},
     {FitCheck::fast_patches, doubt_fast_patches},
+    {FitCheck::sparse_rims, doubt_sparse_rims},
+    {FitCheck::one_sided_walls, doubt_one_sided_walls},
+    {FitCheck::steep_fields, doubt_steep_fields},
 }};
 
 std::size_t checks_before(FitCheck check) {
@@ -64,6 +67,29 @@ class Checking : public FitPhase {
 };
 
 }  // namespace
+
+void add_change_from_guess(const fit::Unknown& unknown, const std::string& into, Ops& ops) {
+  constexpr double least_value = 1e-12;  // It keeps the ratio finite in a given scar.
+  const std::string& field = unknown.targets.front();
+  const std::string guess = into + ".guess";
+  ops.insert(ops.end(), {fit::Combine{into, {{1, field}}, least_value},
+                         fit::Combine{guess, {{1, fit::guess_name(field)}}, least_value},
+                         fit::Pair{into, fit::Pair::quotient, into, guess},
+                         fit::Map{fit::Map::log_size, into}, fit::Drop{{guess}}});
+}
+
+void add_unplacing(const fit::Settings& settings, const std::vector<fit::Unknown>& unknowns,
+                   const std::string& marks, Ops& ops) {
+  constexpr double most_trust = 0.49;
+  ops.insert(ops.end(), {fit::Map{fit::Map::positive, marks},
+                         fit::Combine{marks, {{most_trust - 1, marks}}, 1}});
+  for (const fit::Unknown& unknown : unknowns) {
+    const std::string own = fit::trust_name_of(settings, unknown);
+    ops.insert(ops.end(), {fit::Pair{own, fit::Pair::least, own, marks},
+                           fit::Pair{fit::trust_name, fit::Pair::least, fit::trust_name, own}});
+  }
+  ops.emplace_back(fit::Drop{{marks}});
+}
 
 FitCheck check_after(FitCheck check) {
   const std::size_t place = checks_before(check) + 1;

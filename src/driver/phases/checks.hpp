@@ -26,6 +26,19 @@ Routine doubt_overhangs(const Fitted& fitted);
 Routine doubt_unexplained_patches(const Fitted& fitted);
 /// Halves the trust round tissue that may stand for a site which the job lacks.
 Routine doubt_fast_patches(const Fitted& fitted);
+// The next three keep the trust under a half, as that of tissue whose change can't be placed.
+/// In slow cells near an edge, if the points are too few to tell them from a false rim.
+Routine doubt_sparse_rims(const Fitted& fitted);
+/// Where all points nearby lie on one surface of a wall.
+Routine doubt_one_sided_walls(const Fitted& fitted);
+/// Where a fitted field is steep.
+Routine doubt_steep_fields(const Fitted& fitted);
+
+/// Writes the logarithm of the factor by which the fit has changed an unknown.
+void add_change_from_guess(const fit::Unknown& unknown, const std::string& into, Ops& ops);
+/// Keeps the unknowns' trust under a half where the register `marks` is positive, and drops that.
+void add_unplacing(const fit::Settings& settings, const std::vector<fit::Unknown>& unknowns,
+                   const std::string& marks, Ops& ops);
 
 /// mm. A front's slowness as it comes to a wall is its mean over about this.
 inline constexpr double approach_width = 1;

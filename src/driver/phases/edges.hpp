@@ -8,6 +8,11 @@
 
 namespace adhex::driver {
 
+/// One at least.
+inline int cells_in(double width, double spacing) {
+  return std::max(static_cast<int>(std::lround(width / spacing)), 1);
+}
+
 /// All of the tissue's walls that face one way.
 struct Edge {
   int axis;
@@ -15,9 +20,7 @@ struct Edge {
   double spacing;
   double length = 0;  ///< mm
 
-  int cells_in(double width) const {
-    return std::max(static_cast<int>(std::lround(width / spacing)), 1);
-  }
+  int cells_in(double width) const { return driver::cells_in(width, spacing); }
   /// Writes 1 in the cells that are so many or more from it, and 0 in the others.
   void add_beyond(int cells, const std::string& into, sweep::Ops& ops) const {
     ops.insert(ops.end(), {fit::Combine{into, {}, 1}, sweep::Look{into, into, axis, side * cells}});

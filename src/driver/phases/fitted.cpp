@@ -1,6 +1,7 @@
 #include "driver/phases/fitted.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "fit/lbfgs.hpp"
 #include "model/observables/names.hpp"
@@ -104,7 +105,8 @@ Routine Fitted::sum_over_regions(std::string name, Ops& ops) const {
 }
 
 /// Each time belongs to the sample that is nearest.
-Routine Fitted::find_recorded_spans(int beat, std::map<int, Values>& spans) const {
+Routine Fitted::find_recorded_spans(int beat, std::map<int, Values>& spans,
+                                    std::map<int, double>* shares) const {
   const model::Signals& signals = problem.signals.value();
   const fit::ListKnown listing{model::observed_signals_name(beat),
                                static_cast<int>(signals.leads.size()),
@@ -117,8 +119,17 @@ Routine Fitted::find_recorded_spans(int beat, std::map<int, Values>& spans) cons
   std::map<int, std::vector<int>> leads_of;
   for (int lead = 0; lead < listing.rows; ++lead) {
     if (is_row_held_out(given, lead, listing.rows, given.signals.value())) continue;
-    for (const model::Lead::Part& part : signals.leads[lead].parts)
-      leads_of[part.electrode].push_back(lead);
+    const std::vector<model::Lead::Part>& parts = signals.leads[lead].parts;
+    double squares = 0;
+    for (const auto& [electrode, weight] : parts) {
+      leads_of[electrode].push_back(lead);
+      squares += weight * weight;
+    }
+    const auto has_value = [&](int sample) { return listing.is_known(words, lead, sample); };
+    if (!shares || squares == 0 ||
+        std::ranges::none_of(std::views::iota(0, listing.columns), has_value))
+      continue;
+    for (const auto& [electrode, weight] : parts) (*shares)[electrode] += weight * weight / squares;
   }
   for (const auto& [electrode, leads] : leads_of) {
     bool was_known = false;

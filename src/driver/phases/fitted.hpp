@@ -56,8 +56,10 @@ struct Fitted {
   /// Has each cell of a register take the sum over its region. It first runs `ops`.
   Routine sum_over_regions(std::string name, Ops& ops) const;
   /// For each electrode, the times in which a fitted lead of it has values, as in a
-  /// fit::KeepWithin.
-  Routine find_recorded_spans(int beat, std::map<int, Values>& spans) const;
+  /// fit::KeepWithin. The `shares` of the electrodes in each such lead, which go by their squared
+  /// weights, are added up too if they are wanted.
+  Routine find_recorded_spans(int beat, std::map<int, Values>& spans,
+                              std::map<int, double>* shares = nullptr) const;
 
   Fit& fit;
   const model::Problem& problem;

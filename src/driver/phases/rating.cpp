@@ -74,6 +74,16 @@ double length_of(const Values& spans, double end) {
   return length;
 }
 
+/// A speed shows between two deflections, and not if either falls between the recorded values. A
+/// low-pass widens them to half its period.
+double share_of_speeds_caught(double interval, const model::Filter& filter) {
+  constexpr double unfiltered = 2;  // ms
+  constexpr double second = 1000;   // ms
+  const double width = std::max(unfiltered, filter.low_pass > 0 ? second / 2 / filter.low_pass : 0);
+  const double caught = std::min(width / interval, 1.0);
+  return caught * caught;
+}
+
 bool has_traces(const model::Beat& beat) { return beat.of_traces() != model::Observation::none; }
 
 class Rating : public TrustPhase {
@@ -89,7 +99,7 @@ class Rating : public TrustPhase {
  private:
   Routine count_electrodes(int beat, std::string into, Ops& ops);
   Routine add_density(Recording of, double worth, bool coarse, Ops& ops);
-  Routine add_placing_density(Recording of, Ops& ops);
+  Routine add_placing_density(Recording of, fit::Phase phase, Ops& ops);
   Routine add_signatures(fit::AddSignatures op, Ops& ops);
   /// The fields that only conduct, if the probes would wrongly tell them apart by one front.
   std::vector<fit::Unknown> rivals() const;
@@ -163,7 +173,8 @@ bool Rating::judge_sites_and_points() const {
 
 /// An electrode hears each cell by the slope of its lead field there. It counts as one point if
 /// most of that lies in one small patch or region, and for less the more it is spread, as in an
-/// ECG, or the more of it is blanked. It hears nothing of a cell that the front passes then.
+/// ECG, or the more of it is blanked. The electrodes of a lead share its one point. It hears
+/// nothing of a cell that the front passes then.
 Routine Rating::count_electrodes(int beat, std::string into, Ops& ops) {
   const model::Signals& signals = fit_.problem.signals.value();
   for (int electrode = 0; electrode < signals.electrodes(); ++electrode) {
@@ -173,7 +184,8 @@ Routine Rating::count_electrodes(int beat, std::string into, Ops& ops) {
   Values sums;
   co_await fit_.add_up(std::exchange(ops, {}), sums);
   std::map<int, Values> recorded;
-  co_await fitted_.find_recorded_spans(beat, recorded);
+  std::map<int, double> shares_of_leads;
+  co_await fitted_.find_recorded_spans(beat, recorded, &shares_of_leads);
   const int regions = fit_.settings.regions;
   const fit::Trust rating = trust();
   const double region = regions > 0 ? sums[1] / regions : 0;
@@ -194,6 +206,7 @@ Routine Rating::count_electrodes(int beat, std::string into, Ops& ops) {
     // One that hears all cells alike places nothing, however small the tissue is.
     const double in_patch = std::min(rating.cells_heard() / cells, 1.0) * (1 - cells / sums[1]);
     const double points = length_of(recorded[electrode], end) / longest *
+                          std::min(shares_of_leads[electrode], 1.0) *
                           std::clamp(std::max(in_patch, region / cells), 0.0, 1.0) *
                           std::min(most_shapes / overlap, 1.0);
     const double sum = sums[4 * electrode];
@@ -225,7 +238,7 @@ Routine Rating::add_density(Recording of, double worth, bool coarse, Ops& ops) {
 }
 
 /// Adds only those of its points that tell where a change lies.
-Routine Rating::add_placing_density(Recording of, Ops& ops) {
+Routine Rating::add_placing_density(Recording of, fit::Phase phase, Ops& ops) {
   if (of.kind != model::Output::signals) {
     co_await add_density(of, 1, probes_.coarse, ops);
     co_return;
@@ -233,6 +246,11 @@ Routine Rating::add_placing_density(Recording of, Ops& ops) {
   const std::string own = density_name + ".own";
   ops.emplace_back(fit::Combine{own});
   co_await count_electrodes(of.beat, own, ops);
+  if (phase == fit::Phase::front && fit_.settings.regions == 0) {
+    const double interval = fit_.problem.signals.value().recorded_stride() * fit_.problem.dt;
+    const model::Filter& filter = fitted_.ending.beats[of.beat].outcome.signal_filter;
+    ops.emplace_back(fit::Combine{own, {{share_of_speeds_caught(interval, filter), own}}});
+  }
   fit::AnyOps lowering;
   trust().drop_faint_hearing(own, lowering);
   add_all(lowering, ops);
@@ -296,7 +314,7 @@ Routine Rating::add_nearness(fit::Phase phase, Ops& ops) {
   ops.emplace_back(fit::Combine{density_name, {}, is_all_near ? 1.0 : 0.0});
   if (!is_all_near && !fitted_.has_too_few_points()) {
     for (const Recording& of : fitted_.recordings()) {
-      if (of.shows(phase)) co_await add_placing_density(of, ops);
+      if (of.shows(phase)) co_await add_placing_density(of, phase, ops);
     }
     co_await turn_density_to_nearness(ops);
   }

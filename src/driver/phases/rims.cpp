@@ -9,6 +9,7 @@
 #include "driver/phases/checks.hpp"
 #include "driver/phases/edges.hpp"
 #include "fit/judgement.hpp"
+#include "model/numbers/math.hpp"
 #include "model/parameter_names.hpp"
 
 namespace adhex::driver {
@@ -30,6 +31,15 @@ constexpr double least_lone_ratio = 0.84;
 constexpr double least_recorded_share = 0.25;
 constexpr double least_slow_share = 1.0 / 3;
 constexpr double enough_length = 10;  // mm
+
+// Those behind these are in journal/bugs/truth-14.md.
+
+/// With fewer points, a fit spreads a false rim over `spread_width`, in patches.
+constexpr double enough_points = 100;
+constexpr double spread_width = 4;  // mm
+/// Such patches lie between these shares of the mean of the tissue further in. A scar lies under.
+constexpr double least_spread_ratio = 0.5;
+constexpr double most_spread_ratio = 0.87;
 
 const std::string rim_name = "rim.cells";
 const std::string speed_name = "rim.speed";
@@ -96,6 +106,43 @@ Routine check_walls(const Fitted& fitted) {
   std::vector<Edge> edges;
   co_await find_edges(fitted, edges);
   fitted.fit.become(saves::DoubtingWalls{!edges.empty()});
+}
+
+Routine doubt_sparse_rims(const Fitted& fitted) {
+  const fit::Settings& settings = fitted.settings;
+  double points = 0;
+  for (const Recording& of : fitted.recordings()) {
+    if (of.kind == model::Output::times) points = std::max(points, of.points);
+  }
+  if (!fitted.is_heart() || settings.regions > 0 || points == 0 || points >= enough_points)
+    co_return;
+  std::vector<Edge> edges;
+  co_await find_edges(fitted, edges);
+  if (edges.empty()) co_return;
+  Ops ops{Combine{inner_name, {}, 1}};
+  for (const Edge& edge : edges) {
+    edge.add_beyond(edge.cells_in(spread_width), mark_name, ops);
+    ops.emplace_back(Pair{inner_name, Pair::product, inner_name, mark_name});
+  }
+  ops.emplace_back(Combine{rim_name, {{-1, inner_name}}, 1});
+  for (const fit::Unknown& unknown : settings.unknowns) {
+    const double sign = quickening(unknown);
+    if (sign == 0) continue;
+    add_change_from_guess(unknown, speed_name, ops);
+    ops.insert(ops.end(), {fit::SumRegions{inner_name}, fit::SumRegions{speed_name, 0, inner_name},
+                           fit::SumRegions{speed_name}});
+    Values sums;
+    co_await fitted.fit.add_up(std::exchange(ops, {}), sums);
+    const double mean = sums[0] > 0 ? sums[2] / sums[0] : sums[4] / sums[5];
+    ops = {Combine{speed_name, {{sign, speed_name}}, -sign * mean},
+           Combine{mark_name, {{-1, speed_name}}, model::log(most_spread_ratio)},
+           Combine{speed_name, {{1, speed_name}}, -model::log(least_spread_ratio)},
+           Pair{mark_name, Pair::least, mark_name, speed_name},
+           Pair{mark_name, Pair::product, mark_name, rim_name}};
+    add_unplacing(settings, {unknown}, mark_name, ops);
+  }
+  ops.emplace_back(fit::Drop{{rim_name, speed_name, inner_name, mark_name}});
+  co_await fitted.fit.settle(std::move(ops));
 }
 
 Routine check_rims(const Fitted& fitted) {
