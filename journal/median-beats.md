@@ -123,5 +123,5 @@ The limits were chosen on the 250 real records above, with none held back.
 **Leads.** A lead's activity is the envelope of its slopes, capped at its own typical peak. In 247 records each lead correlates with some other one by over 0.7, and limb and chest leads always by over 0.9. With the chest leads taken from another time, the best pair has under 0.41 in nine of ten. Leads over 0.6 are joined into groups.
 One record lost a lead to this rule, whose artefacts had cost it three beats. A flicker in place of a chest lead was left out in 123 of 123, and 114 of 123 records that were cut into two times were refused for that cause.
 
-**Humps.** The root of the slopes' energy over that of their change is a time that no gain alters. Real complexes have 9 ms in the median and 19.6 at most, and T waves 26. The detector's activity is divided by the sixth power of whatever exceeds 18 ms.
-On 200 planted strips with T at 0.6 to 3 times R, 141 were right before, and 198 are now. The other two have T waves as narrow as a wide complex. No real record's beat changed, and nor did any count of `bench/ecg_strips.py` on seeds 20,000 to 20,199.
+**Humps.** The root of the slopes' energy over that of their change is a time that no gain alters. Real complexes have 9 ms in the median and 19.6 at most, and T waves 26. We first divided the detector's activity by the sixth power of whatever exceeds 18 ms. That changed no real record, but hid planted complexes of 150 ms and more: see [wards-1](bugs/wards-1.md). Now a blunt peak is dropped only by its place among the others.
+On 200 planted strips with T at 0.6 to 3 times R, 141 were right in 0.6.0, 198 with the weight, and all are now. No real record's beat changed.

@@ -120,13 +120,13 @@ check_cases() {
   configure build -DADHEX_TESTS=ON
   compile build
   (build_wheel)
-  for commit in dd6227b 1d86bb1 829d7477 5d3235f6; do
+  for commit in dd6227b 1d86bb1 829d7477 5d3235f6 93c8792e; do
     old=build-old/$commit
     mkdir -p "$old"
     git archive "$commit" | tar -xC "$old"
     configure "$old/build" -S "$old" -DADHEX_TESTS=OFF
     compile "$old/build" adhex
-    [[ $commit != 829d7477 ]] || compile "$old/build" adhex_python
+    [[ $commit != 829d7477 && $commit != 5d3235f6 ]] || compile "$old/build" adhex_python
   done
   pytest -n "$python_jobs" --dist worksteal -m long -rxX tests/bugs
 }

@@ -4,6 +4,6 @@
 
 **Cause.** wfdb does not compare them.
 
-**Fix.** They are compared when a record of one segment is read whole. All 250 real records that were tried have right ones.
+**Fix.** They are compared for each record of one segment. All 250 real records that were tried have right ones.
 
 **Tests.** `test_a_wfdb_header_that_belies_its_samples_is_refused_until_it_is_answered` in `tests/python/test_ecg.py`, and the case `patients/wrong_checksums_pass`.

@@ -6,10 +6,13 @@ from scipy.sparse.csgraph import connected_components
 from ._ecg_beats import Hints, MedianBeat, activities, median_beat
 from ._ecg_leads import LIMB_LEADS, Strip
 from ._errors import BadInputError
+from ._result import Array
 
 # The figures are in journal/median-beats.md.
 _TOGETHER = 0.6  # The correlation of two leads' activities.
 _CLEAR = 0.3  # A lead with complexes is mostly below this share of their activity.
+_AT_A_COMPLEX, _FAINTEST_COMPLEX, _LEAST_RISE = 0.7, 0.25, 2.5
+_MOST_LEFT_OUT = 2  # Leads that agree among themselves, as when one cable is tugged.
 _COMPLEX_MS = 200
 _FLAT_MV, _FLAT_SHARE = 0.05, 0.05  # Of the usual lead. A flat one is below both.
 _MOST_LIMB_MISFIT = 0.2
@@ -40,17 +43,30 @@ def _apart(strip: Strip) -> list[str]:
     """The leads that are not active when most are. Refuses two groups that each show a heart."""
     active = activities(strip.values, strip.rate)
     _, groups = connected_components(np.corrcoef(active.T) > _TOGETHER)
+    # Spikes, artefacts or ectopic beats may outweigh the complexes that two groups share.
+    parts = [active[:, groups == group] for group in range(groups.max() + 1)]
+    shares = [[_has_complexes_of(one, other.mean(axis=1)) for other in parts] for one in parts]
+    groups = connected_components(np.array(shares))[1][groups]
     shown = np.bincount(groups, np.median(active, axis=0) < _CLEAR)
     if not shown.any():
         return []
     names, (first, *others) = np.array(strip.names), np.argsort(-shown, kind="stable")
-    if others and shown[others[0]] >= min(2, shown[first]):
+    if others and shown[others[0]] > _MOST_LEFT_OUT:
         raise BadInputError(
             f"its leads {', '.join(names[groups == first])} have their complexes at other times "
             f"than {', '.join(names[groups == others[0]])}, so they were not recorded together; "
             "keep the leads of one time"
         )
     return [str(name) for name in names[groups != first]]
+
+
+def _has_complexes_of(group: Array, other: Array) -> bool:
+    """A complex may be faint in one lead, but not in several."""
+    if np.median(other) >= _CLEAR:
+        return False
+    activity, faintest = group.mean(axis=1), _FAINTEST_COMPLEX * min(group.shape[1], 2)
+    least = max(faintest, _LEAST_RISE * float(np.median(activity)))
+    return bool(np.median(activity[other > _AT_A_COMPLEX * other.max()]) > least)
 
 
 def _flat(names: list[str], beat: MedianBeat) -> list[str]:

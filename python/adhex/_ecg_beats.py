@@ -30,6 +30,9 @@ _LATEST_T_MS = 400
 _ACTIVITY_MS = 25
 _BLUNTEST_COMPLEX_MS = 18  # Real ones mostly have 9, and T waves 26.
 _SLOWEST_BEAT_MS = 2000
+_BLUNTER = 1.25  # A T wave, than its complex.
+_HUMP_MS, _LATEST_TALL_T_MS = 130, 550
+_OWN_T_MS, _LEAST_OWN_T = (170, 450), 0.12  # After an ectopic complex, and against its size.
 _LEAST_HEIGHT = 0.3  # Of a typical complex's.
 _LEAST_CONTRAST = 2.5  # Of a complex's slope against the quietest tenth of the strip.
 _COMPARED_MS = np.arange(-70, 90)
@@ -246,13 +249,44 @@ def _bluntness(leads: Array) -> Array:
     return np.asarray(np.sqrt(steep / (bent + 1e-30)))
 
 
+def _peaks_of(activity: Array, counts: NDArray[np.bool_] | bool, distance: int) -> _Times:
+    least = _LEAST_CONTRAST * float(np.quantile(activity, 0.1))
+    least = max(_LEAST_HEIGHT * float(_typical_peak(activity * counts)), least)
+    tops = np.zeros_like(activity)
+    at = signal.find_peaks(activity)[0]
+    tops[at] = (activity * counts)[at]
+    return np.asarray(signal.find_peaks(tops, height=least, distance=distance)[0])
+
+
+def _is_in_t_wave(leads: Array, activity: Array) -> NDArray[np.bool_]:
+    """A T wave may be higher than its complex, and as steep. But it is blunter, and follows that
+    complex. So does a broad ectopic complex, but that has a T wave of its own."""
+    peaks = _peaks_of(activity, True, _HUMP_MS)
+    bluntness, smooth = _bluntness(leads), ndimage.gaussian_filter1d(leads, 10, axis=0)
+
+    def swing(start: int, end: int) -> float:
+        if len(rows := smooth[max(start, 0) : end]) < 2:
+            return 0
+        return float(np.linalg.norm(rows - np.linspace(rows[0], rows[-1], len(rows)), axis=1).max())
+
+    is_inside, last = np.zeros(len(leads), bool), None
+    sharp = np.append(peaks[bluntness[peaks] <= _BLUNTEST_COMPLEX_MS], len(leads) + _BEFORE_MS)
+    for peak in peaks:
+        if last is not None and peak - last < _LATEST_TALL_T_MS:
+            is_blunt = bluntness[peak] > max(_BLUNTEST_COMPLEX_MS, _BLUNTER * bluntness[last])
+            end = min(peak + _OWN_T_MS[1], sharp[sharp > peak][0] - _REFRACTORY_MS)
+            own = swing(peak - _HUMP_MS, peak + _HUMP_MS)
+            if is_blunt and swing(peak + _OWN_T_MS[0], end) < _LEAST_OWN_T * own:
+                is_inside[max(peak - _HUMP_MS, last + _HUMP_MS // 2) : peak + _HUMP_MS] = True
+                continue
+        last = peak
+    return is_inside
+
+
 def _find_complexes(leads: Array) -> _Times:
-    """Where the leads together change most quickly, and not in a smooth hump. A T wave may be
-    higher than its complex, and as steep."""
+    """Where the leads together change most quickly."""
     activity = ndimage.gaussian_filter1d(np.linalg.norm(_slopes(leads), axis=1), _ACTIVITY_MS)
-    sharp = activity / np.maximum(_bluntness(leads) / _BLUNTEST_COMPLEX_MS, 1) ** 6
-    least = max(_LEAST_HEIGHT * _typical_peak(sharp), _LEAST_CONTRAST * np.quantile(activity, 0.1))
-    peaks = signal.find_peaks(sharp, height=least, distance=_REFRACTORY_MS)[0]
+    peaks = _peaks_of(activity, ~_is_in_t_wave(leads, activity), _REFRACTORY_MS)
     # A narrow T wave soon follows its complex, and is far less steep, as Pan and Tompkins noted.
     steps = np.linalg.norm(np.gradient(_filtered(leads, 60, "lowpass"), axis=0), axis=1)
     steepest = ndimage.maximum_filter1d(steps, len(_COMPARED_MS))[peaks]

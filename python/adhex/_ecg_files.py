@@ -19,6 +19,7 @@ LONGEST_SECONDS = 600
 _ONLY_FOR_TABLES = "--rate, --unit and --gain are for a table; this record states them"
 _WFDB_STAND_IN_GAIN = 200  # wfdb divides by this where a header has no gain.
 _OFF_THE_PATIENT = {"DISCONNECTED", "INVALID", "TEST DATA", "UNCALIBRATED"}  # Of DICOM's statuses.
+_FRAMES_AT_ONCE = 1 << 20
 _MOST_SKEW_SECONDS = 0.002
 _LEAST_LOW_PASS_HZ = 10
 _MV_PER_UNIT = {"v": 1e3, "mv": 1.0, "uv": 1e-3, "\u00b5v": 1e-3, "\u03bcv": 1e-3, "nv": 1e-6}
@@ -80,8 +81,7 @@ def _read_wfdb(header: Path, options: Namespace) -> Strip:
         frames = head.n_frames or wfdb.read_record(path, layout="expanded").signals.n_frames
         part = _samples_in(options.window, frames, head.fs)
         record = wfdb.read_record(path, layout="expanded", start=part.start, stop=part.stop)
-        if part == slice(0, frames):
-            _require_checksums(path)
+        _require_checksums(path, head, frames)
     names = [one.name or "" for one in record.metadata.signals]
     # A frame may hold several samples of a lead, and more or fewer of other channels.
     channels = zip(names, record.signals.values, strict=True)
@@ -107,18 +107,23 @@ def _read_wfdb(header: Path, options: Namespace) -> Strip:
     return Strip(names, _in_mv(names, values, units), rate, part.start / head.fs)
 
 
-def _require_checksums(header: Path) -> None:
-    """A header whose sums are all 0 states none."""
+def _require_checksums(header: Path, head: Any, frames: int) -> None:
+    """A header whose sums are all 0 states none, and nor does one of several segments."""
     import wfdb
 
-    stored = wfdb.read_record(header, layout="expanded", kind="digital", signal_alignment="raw")
-    if not isinstance(stored.source_header, wfdb.io.headers.SingleSegmentHeader):
+    if not isinstance(head, wfdb.io.headers.SingleSegmentHeader):
         return
-    channels = zip(stored.metadata.channels, stored.signals.values, strict=True)
-    sums = [(one.logical.name, one.storage.checksum, int(own.sum())) for one, own in channels]
-    if not any(stated for _, stated, _ in sums):
+    if not any(one.checksum for one in head.signals):
         return
-    for name, stated, found in sums:
+    sums = np.zeros(len(head.signals), np.int64)
+    for start in range(0, frames, _FRAMES_AT_ONCE):
+        keys = {"kind": "digital", "signal_alignment": "raw", "layout": "expanded"}
+        part = wfdb.read_record(
+            header, start=start, stop=min(start + _FRAMES_AT_ONCE, frames), **keys
+        )
+        sums += [own.sum(dtype=np.int64) for own in part.signals.values]
+    for one, found in zip(head.signals, sums, strict=True):
+        name, stated = one.name, one.checksum
         if lead_called(name or "") and stated is not None and (stated - found) % 2**16:
             raise BadInputError(
                 f"the samples of {name} don't have the checksum that {header} states, so one of "

@@ -148,9 +148,11 @@ def base_of(surface: Surface, of_lv: Mask, rv: Array, apex: Sequence[float] | No
             "the left ventricle's cavity has no opening, so its base can't be told from its apex; "
             "leave the valves out of the wall, or cut the heart at its base"
         )
-    if apex is not None:
-        return way if (centre - apex) @ way > 0 else -way
-    if through is None:
+    if apex is not None and (centre - apex) @ way < 0:
+        if through is None:
+            raise BadInputError("--apex lies towards the left ventricle's only opening")
+        return -way
+    if apex is not None or through is None:
         return way
     # A stack that ends before the apex leaves two openings, and the base's need not be the wider.
     heights = (points - centre) @ way

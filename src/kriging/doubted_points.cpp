@@ -12,7 +12,6 @@ namespace adhex::kriging {
 namespace {
 
 constexpr std::size_t neighbours = 4;
-constexpr std::size_t least_group = 3;
 /// ms. A stimulus is seldom as long, so its own course leaves smaller residuals.
 constexpr double least_wrong_residual = 3;
 /// No point shows the speed between a stimulus and its nearest point.
@@ -94,8 +93,11 @@ std::vector<RecordedPoint> believed_points(const Evidence& evidence) {
   const std::vector<std::size_t> sizes = lie_together(points, tree)
                                              ? group_sizes(points, tree)
                                              : std::vector<std::size_t>(points.size());
+  // Wrong annotations are early and late alike, so beside an early one a late pair is chance.
+  const auto is_early = [](const auto& point) { return point.set_aside && residual_of(point) < 0; };
+  const std::size_t least_group = std::ranges::any_of(points, is_early) ? 3 : 2;
   const auto in_groups =
-      std::ranges::count_if(sizes, [](auto size) { return size >= least_group; });
+      std::ranges::count_if(sizes, [&](auto size) { return size >= least_group; });
   if (2 * in_groups > std::ranges::count(points, true, &RecordedPoint::set_aside)) return points;
   std::vector<RecordedPoint> believed;
   for (std::size_t i = 0; i < points.size(); ++i) {

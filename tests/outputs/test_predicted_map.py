@@ -222,3 +222,9 @@ def test_rows_at_one_place_are_held_out_together(local, scarred):
     fit = local.run(fit_to(np.tile(electrodes(scarred, 40, 0), (3, 1)), held_out=0.3, iterations=2))
     found = scores(fit)["held_out"]
     assert found["points"] % 3 == 0 and found["map_rms"] > 0.8 * NOISE
+
+
+def test_a_late_pair_comes_back_if_no_point_is_early(local, scarred):
+    pair = [[12, 6, 0, scarred[24, 12, 0] + 20], [12.5, 6, 0, scarred[25, 12, 0] + 21]]
+    rows = electrodes(scarred + np.where(PLACES[..., 1] > 5, 0, np.nan), 60, 0)
+    assert scores(local.run(fit_to(np.vstack([rows, pair]))))["taken_back"] == 2

@@ -571,7 +571,7 @@ def test_a_wfdb_header_that_belies_its_samples_is_refused_until_it_is_answered(c
     assert "not calibrated" in capsys.readouterr().err
     assert (ecg("record --gain 0.0005") - clean).abs().max(axis=None) < 1e-5
     (np.fromfile("record.dat", "<i2") // 2).tofile("record.dat")
-    assert main(["record", "--gain", "0.001", "--out", "refused.csv"]) == 2
+    assert main(["record", "--gain", "0.001", "--window", "0", "9", "--out", "refused.csv"]) == 2
     assert "checksum" in capsys.readouterr().err
     edit_header(lambda line: line.__setitem__(6, "0"))
     assert (ecg("record --gain 0.001") - clean).abs().max(axis=None) < 0.01
@@ -620,3 +620,29 @@ def test_dicom_samples_may_be_big_endian_and_have_unused_bits():
     swapped.file_meta.TransferSyntaxUID = pydicom.uid.ExplicitVRBigEndian
     swapped.save_as("swapped.dcm", enforce_file_format=True)
     assert ecg("swapped.dcm").equals(ecg("IM0001"))
+
+
+def broad(ms, kind):
+    """One smooth R wave of 170 ms, and its T wave."""
+    waves = np.exp(-(((ms - 90) / 48) ** 2)) - 0.25 * np.exp(-(((ms - 370) / 78) ** 2))
+    return np.outer(waves, [1.5, 1, -1, -0.5, 1, 1.5, 1.5, 1])
+
+
+def test_a_broad_complex_is_no_t_wave(capsys):
+    def after_a_p_wave(ms, kind):
+        return broad(ms, kind) + 0.14 * np.exp(-(((ms[:, None] + 130) / 28) ** 2))
+
+    median = of_table(regular(after_a_p_wave, 900), "--electrodes-checked")
+    assert median.I.idxmax() < 120
+    bigeminy = regular(lambda ms, kind: 0.5 * beat(ms) + broad(ms - 450, kind), 1500)
+    assert len(of_table(bigeminy, "--like 1.04 --electrodes-checked")) < 450
+    assert of_table(bigeminy, "--like 1.54 --electrodes-checked").I.max() > 1.2
+
+
+def test_artefacts_in_two_leads_are_no_second_heart():
+    table = regular(beat, 900)
+    lags = table.index.to_numpy()[:, None] / RATE - [1.5, 3.2, 5.1, 6.8, 8.7]
+    tugs = 4 * np.exp(-((lags / 0.028) ** 2)).sum(axis=1)
+    tugged = table.assign(V2=table.V2 + tugs, V3=table.V3 + tugs)
+    assert compare(of_table(tugged), ms=100, leads=3)[1] < 0.06
+    assert "II" in of_table(tugged[["II", "V2"]])

@@ -424,3 +424,10 @@ def test_the_job_is_stable_at_the_longest_automatic_step(local):
     dt = 0.9 * job.check()["stability_limit"]
     job = job.replace(time={"duration": 150 * dt, "dt": dt, "trace_interval": dt})
     assert np.isfinite(local.run(job).activation(0)).sum() > 1000
+
+
+def test_no_option_overrules_a_closed_apex(capsys):
+    command = f"lv.nii --wall {WALL} --lv {LV} --spacing 1.5 --out case"
+    write_stack("lv.nii", [-1, 14, 20, 22, 22, 22], np.eye(3))
+    heart(f"{command} --apex {' '.join(map(str, SHIFT + np.array([0, 0, 60])))}", 2)
+    assert "only opening" in capsys.readouterr().err
