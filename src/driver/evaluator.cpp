@@ -174,6 +174,19 @@ Routine Evaluator::run(Request request, std::vector<BeatState>& beats) {
   ++state_.evaluations;
 }
 
+Routine Evaluator::give_up() {
+  TeamOps discard(plan_.teams(), Ops{sweep::Settle{false}});
+  sweep::Totals totals;
+  const bool is_open = saves_.first_save().has_value();
+  co_await stages_.run(std::move(discard), totals, is_open ? problem_.rounds() : 0);
+  if (!is_open) co_return;
+  stages_.position = plan_.at_tick(stages_.position, problem_.rounds());
+  co_await stages_.port.ask(AwaitSaved());
+  saves_.give_up_evaluation();
+  state_.evaluation = {};
+  ++state_.evaluations;
+}
+
 Routine Evaluator::prepare(Request& request) {
   const sweep::Prepare op{state_.evaluations, request.shift, std::move(request.shifted)};
   request.first.emplace_back(sweep::Recall{carried(request.reverse)});

@@ -41,6 +41,8 @@ class Evaluator {
 
   /// Runs one, or what a save has left of it.
   Routine run(Request request, std::vector<BeatState>& beats);
+  /// Ends the one that has just been refused, if any, so that another can follow.
+  Routine give_up();
   /// Counts the next one before it has begun.
   void plan_ahead(bool reverse);
 

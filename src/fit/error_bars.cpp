@@ -133,13 +133,13 @@ AnyOps ErrorBar::plant(int member, std::span<const double> sums) const {
           drop_smoother(), Expand{unknown_}, TakeLevels{unknown_, truth_name(unknown_, member)}};
 }
 
-AnyOps ErrorBar::add_error(int member) const {
+AnyOps ErrorBar::add_error(int draw, int member) const {
   Combine sum{squares_name(member + 1), {{1, scratch}}};
   if (member > 0) sum.multiples.push_back({1, squares_name(member)});
   return {TakeLevels{unknown_, scratch},
-          Combine{scratch, {{1, scratch}, {-1, truth_name(unknown_, member)}}},
+          Combine{scratch, {{1, scratch}, {-1, truth_name(unknown_, draw)}}},
           Map{Map::square, scratch}, sum,
-          Drop{{scratch, truth_name(unknown_, member), squares_name(member)}}};
+          Drop{{scratch, truth_name(unknown_, draw), squares_name(member)}}};
 }
 
 // A fit carries the field on into unseen tissue, where a member's truth then agrees with it.

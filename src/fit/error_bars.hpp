@@ -58,7 +58,7 @@ class ErrorBar {
   /// Changes the fitted targets to a member's truth. `sums` are those of draw_detail().
   AnyOps plant(int member, std::span<const double> sums) const;
   /// Once the targets are what the member has found.
-  AnyOps add_error(int member) const;
+  AnyOps add_error(int draw, int member) const;
 
   /// The kept register with the squared errors of so many members.
   std::string squares_name(int members) const;

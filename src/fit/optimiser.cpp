@@ -12,6 +12,7 @@ void forget_earlier_sources(std::vector<Iteration>& history) {
   for (std::size_t row = 0; row + 1 < history.size(); ++row) {
     history[row].sources = Values();
     history[row].evaluated.fronts = std::vector<Front>();
+    history[row].evaluated.recorders = std::vector<Recorder>();
   }
 }
 

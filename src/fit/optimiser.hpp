@@ -28,6 +28,15 @@ struct RepolarisationMisfit {
   ADHEX_FIELDS(rms, held_out_rms, pull, usual)
 };
 
+/// How a beat's signals were taken to have been recorded. Its members are as in a BeatOutcome.
+struct Recorder {
+  int beat = 0;
+  double signal_offset = 0;
+  model::Filter signal_filter;
+  std::optional<double> chest_gain;
+  ADHEX_FIELDS(beat, signal_offset, signal_filter, chest_gain)
+};
+
 /// What a gradient evaluation found.
 struct Evaluated {
   double misfit = 0;
@@ -55,17 +64,20 @@ struct Evaluated {
   std::optional<RepolarisationMisfit> repolarisation;
   UnreachedPart of_unreached;
   bool has_unexplained_patch = false;  ///< In any beat: see patches.hpp.
+  std::vector<Recorder> recorders;  ///< Of the beats with recorded signals. They go as `fronts` do.
   /// How many of the smoothed signals' residuals are independent. It is never written.
   double independent_signal_values = 0;
   ADHEX_FIELDS(misfit, rms, held_out_rms, unreached, trace_rms, held_out_trace_rms,
                misfit_as_before, count, spread, correlation, pull_on_size, pull_on_speed, fronts,
-               signal_rms, held_out_signal_rms, repolarisation, of_unreached, has_unexplained_patch)
+               signal_rms, held_out_signal_rms, repolarisation, of_unreached, has_unexplained_patch,
+               recorders)
   std::uint32_t unwritten_fields() const {
-    if (has_unexplained_patch) return 0;
-    if (of_unreached.misfit != 0) return 1;
-    if (repolarisation) return 2;
-    if (signal_rms) return 3;
-    return !fronts.empty() ? 5 : (pull_on_size > 0 ? 6 : 8);
+    if (!recorders.empty()) return 0;
+    if (has_unexplained_patch) return 1;
+    if (of_unreached.misfit != 0) return 2;
+    if (repolarisation) return 3;
+    if (signal_rms) return 4;
+    return !fronts.empty() ? 6 : (pull_on_size > 0 ? 7 : 9);
   }
 
   /// The part of a loss with this misfit that has a slope, by which steps and gains are measured.

@@ -157,6 +157,11 @@ Evaluated evaluated(const model::Problem& problem, std::span<const BeatState> be
     result.fronts.push_back(front_of(problem, beat, beats[beat].outcome));
   for (const BeatState& beat : beats)
     result.fronts.insert(result.fronts.end(), beat.sites.begin(), beat.sites.end());
+  for (int beat = 0; beat < std::ssize(beats); ++beat) {
+    const BeatOutcome& own = beats[beat].outcome;
+    if (own.signal_rms)
+      result.recorders.push_back({beat, own.signal_offset, own.signal_filter, own.chest_gain});
+  }
   add_waveform_pulls(problem, beats, result);
   result.repolarisation = pooled_repolarisation(problem, beats);
   const auto has_times = [](const BeatState& beat) { return beat.weight > 0; };

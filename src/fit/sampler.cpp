@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "fit/fibre.hpp"
+#include "fit/lbfgs.hpp"
 #include "fit/objective.hpp"
 #include "fit/registers.hpp"
 #include "fit/smoother.hpp"
@@ -61,6 +62,19 @@ const std::string broad_name = "sample.broad";
 
 std::string found_name(const Unknown& unknown) { return "found." + unknown.name; }
 
+/// The fitted sources. But those that were found in signals may lie far elsewhere.
+Values first_of_member(int member, const model::Problem& problem, std::span<const Iteration> of_fit,
+                       const Settings& settings) {
+  Values first = of_fit.empty() ? first_sources(settings) : of_fit.back().sources;
+  const std::vector<Values>& rivals = settings.rival_sources;
+  for (int beat = 0; !rivals.empty() && beat < std::ssize(problem.beats); ++beat) {
+    if (!problem.beats[beat].has_sites_from_signals()) continue;
+    for (std::size_t i = first_number(problem, beat); i < first_number(problem, beat + 1); ++i)
+      first.at(i) = rivals[member % rivals.size()].at(i);
+  }
+  return first;
+}
+
 }  // namespace
 
 // Times are what a prediction is mostly about, so waveforms count only where there are none.
@@ -87,8 +101,8 @@ double likely_noise(double rms, const Freedom& freedom) {
 }
 
 // A search's later iterations only sharpen the fields, which hardly moves a prediction.
-void settle_member(int member, std::span<const Iteration> of_fit, const Freedom& freedom,
-                   Settings& settings) {
+void settle_member(int member, const model::Problem& problem, std::span<const Iteration> of_fit,
+                   const Freedom& freedom, Settings& settings) {
   // Its recordings have twice the noise, which must not make it smoother than the fit.
   if (settings.timed_beats > 0 && !settings.noise && !of_fit.empty())
     settings.noise = std::max(likely_noise(of_fit.back().evaluated.rms, freedom), least_noise);
@@ -96,14 +110,14 @@ void settle_member(int member, std::span<const Iteration> of_fit, const Freedom&
       std::clamp(settings.iterations / 16, std::min(settings.iterations, enough_iterations),
                  settings.iterations);
   settings.smoothings.clear();  // The fitted tissue's spikes already meet the recorded ones.
-  const std::vector<Values>& rivals = settings.rival_sources;
+  const Values first = first_of_member(member, problem, of_fit, settings);
   for (std::size_t i = 0; i < settings.sources.size(); ++i) {
     SourceRange& range = settings.sources[i];
-    if (!of_fit.empty()) range.first = of_fit.back().sources.at(i);
-    // Sites that were found in signals may lie far elsewhere. One that never starts is put at
-    // the run's end by its bounds.
-    if (!rivals.empty()) range.first = rivals[member % rivals.size()][i];
+    range.first = first.at(i);
     const std::size_t which = i % model::source_numbers;
+    // Its bounds would have it start at the run's end, and so fire in any longer run.
+    if (first.at(i - which + model::source_start) == model::never)
+      range.bounds = {range.first, range.first};
     const double radius = settings.sources[i - which + model::source_radius].first;
     const double most = which < model::source_start    ? jitter_of_place * radius
                         : which == model::source_start ? jitter_of_start
@@ -165,12 +179,12 @@ AnyOps Sampler::plant(int member, std::span<const double> sums) const {
   return ops;
 }
 
-AnyOps Sampler::take_found(int member, const std::string& fitted_prefix) const {
-  const std::string truth = truth_name(unknown_, member);
+AnyOps Sampler::take_found(int draw, int member, const std::string& fitted_prefix) const {
+  const std::string truth = truth_name(unknown_, draw);
   if (unknown_.is_fibre()) {
     std::vector<std::string> fitted = unknown_.targets;
     for (std::string& name : fitted) name.insert(0, fitted_prefix);
-    return {Twist{unknown_, truth, axis(member, -1)},
+    return {Twist{unknown_, truth, axis(draw, -1)},
             TakeTurns{unknown_, fitted, Change{unknown_}.names(member)}, Drop{{truth}}};
   }
   // The error bars drop the truth.

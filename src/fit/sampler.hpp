@@ -24,8 +24,8 @@ double unexplained_share(const BeatOutcome& beat);
 double likely_noise(double rms, const Freedom& freedom);
 
 /// Makes a fit's settings those of a member's search, which is short and has other first sources.
-void settle_member(int member, std::span<const Iteration> of_fit, const Freedom& freedom,
-                   Settings& settings);
+void settle_member(int member, const model::Problem& problem, std::span<const Iteration> of_fit,
+                   const Freedom& freedom, Settings& settings);
 
 /// The ops for one unknown.
 class Sampler {
@@ -42,7 +42,8 @@ class Sampler {
   AnyOps plant(int member, std::span<const double> sums) const;
   /// These two write the sample's arrays. The first needs the targets that the member has found,
   /// and the second the fitted ones. Those also lie under their names after `fitted_prefix`.
-  AnyOps take_found(int member, const std::string& fitted_prefix) const;
+  /// `draw` is the number under which it was planted.
+  AnyOps take_found(int draw, int member, const std::string& fitted_prefix) const;
   AnyOps write_sample(int member, double unexplained) const;
 
  private:

@@ -23,6 +23,24 @@ double fibre_weight(const Settings& settings) {
 
 }  // namespace
 
+Settings going_on(Settings settings) {
+  if (const std::optional<Continuation>& first = settings.continuation) {
+    settings.iterations = first->iterations;
+    settings.smoothings = first->smoothings;
+    settings.fields_first = first->fields_first;
+    settings.recovery = first->recovery;
+  }
+  return settings;
+}
+
+Settings afresh(Settings settings) {
+  if (settings.continuation) {
+    settings.sources = settings.continuation->own_sources;
+    settings.inside = settings.continuation->own_inside;
+  }
+  return settings;
+}
+
 const Unknown& weighed(const Settings& settings) {
   const auto found = std::ranges::find_if_not(settings.unknowns, &Unknown::is_fibre);
   return found == settings.unknowns.end() ? settings.unknowns.front() : *found;

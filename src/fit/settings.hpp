@@ -9,6 +9,7 @@
 
 #include "fit/site_region.hpp"
 #include "grid/box.hpp"
+#include "model/observables/filter.hpp"
 
 namespace adhex::fit {
 
@@ -87,6 +88,39 @@ struct Sampling {
   ADHEX_FIELDS(has_error_bars, is_isotropic)
 };
 
+/// A fit with fewer is only a first look, which neither smooths its signals nor tries them.
+inline constexpr int fewest_iterations = 12;
+
+/// What a fit's result tells a fit that continues it, beside its fields and its sites.
+struct Handover {
+  int iterations = 0;          ///< A search from the first guess needs so many to be its equal.
+  bool was_held_back = false;  ///< As its Optimiser said.
+  int probes = 0;              ///< These two are those of its trust: see trust.hpp.
+  bool has_coarse_probes = false;
+  ADHEX_FIELDS(iterations, was_held_back, probes, has_coarse_probes)
+};
+
+/// Only the first search of a continued fit goes on from the earlier one. Those fields may have
+/// taken up a wrong filter, clock or site, and a rival that began there would agree with them. So
+/// all later searches are those of one fit from the job's own first guess, with the iterations of
+/// both fits. They raise again each doubt that the earlier fit had.
+struct Continuation {
+  // The first search has these in place of the Settings'.
+  int iterations = 0;
+  std::vector<double> smoothings;
+  bool fields_first = false;
+  std::optional<RecoveryPlan> recovery;
+  // It goes on fitting the clocks and the filters that the earlier fit had guessed.
+  bool frees_offsets = false;
+  model::FilterForms filter_forms = model::FilterForms::all;
+  Handover earlier;
+  // The later searches have these in place of the Settings'.
+  std::vector<SourceRange> own_sources;
+  std::vector<InsideStart> own_inside;
+  ADHEX_FIELDS(iterations, smoothings, fields_first, recovery, frees_offsets, filter_forms, earlier,
+               own_sources, own_inside)
+};
+
 struct Settings {
   std::vector<Unknown> unknowns;
   int iterations = 50;
@@ -124,19 +158,21 @@ struct Settings {
   /// Other numbers for all sources, which explain the signals that they were found in about as
   /// well.
   std::vector<Values> rival_sources;
+  std::optional<Continuation> continuation;
   ADHEX_FIELDS(unknowns, iterations, regulariser, weight, regions, fibre_weight, staged, automatic,
                timed_beats, blur, noise, coarse, planted, sources, members, grain, inside,
                weighs_traces, smoothings, tolerance, fields_first, recovery, sampling, site_regions,
-               rival_sources)
+               rival_sources, continuation)
   /// Whether the recordings are dense enough to show more than the coarse grid holds.
   bool shows_finer_detail() const { return coarse && blur < coarse->spacing; }
   /// Nothing if the trial steps have the job's own.
   std::optional<double> trial_tolerance(double of_job) const;
   /// As for a Beat.
   std::uint32_t unwritten_fields() const {
-    if (!site_regions.empty() || !rival_sources.empty()) return 0;
-    if (sampling) return 2;
-    return recovery ? 3 : 4 + unwritten_before_recovery();
+    if (continuation) return 0;
+    if (!site_regions.empty() || !rival_sources.empty()) return 1;
+    if (sampling) return 3;
+    return recovery ? 4 : 5 + unwritten_before_recovery();
   }
   std::uint32_t unwritten_before_recovery() const {
     if (fields_first) return 0;
@@ -157,6 +193,14 @@ inline std::string guess_name(const std::string& parameter) { return "guess_" + 
 /// An optional input for a fit of a factor: its first target, as an earlier fit of the same job
 /// left it. The factor then starts there, and its bounds and its regulariser stay what they were.
 inline const char* const continued_name = "continued";
+
+/// In a fit with a Continuation: the input that has the job's own first guess, where the input of
+/// that name has the earlier fit's field.
+inline std::string own_name(const std::string& input) { return "own." + input; }
+
+/// Those of a fit's first search, and those of all later ones. See Continuation.
+Settings going_on(Settings settings);
+Settings afresh(Settings settings);
 
 /// The unknown whose weight a history gives: the first that is no fibre, if there is any.
 const Unknown& weighed(const Settings& settings);

@@ -251,9 +251,12 @@ struct TakenSamples {
 };
 
 struct FitSpec {
-  bool bounds_step = false;  ///< Whether the job is no fit, and takes its step from the bounds.
+  bool bounds_step = false;      ///< Whether the job is no fit, and takes its step from the bounds.
+  bool is_near_signals = false;  ///< Whether its sites were found in its signals.
   /// Whether it continues a fit to signals that had reached its last stage of smoothing.
-  bool is_near_signals = false;
+  bool goes_on_sharply = false;
+  /// The first guess of each field that it fits on from that fit's. "scale" has none.
+  std::map<std::string, FieldSpec> own_guesses;
   fit::Settings settings;
   /// Bounds on the targets of "scale", where it has none itself. Its own then follow from these.
   std::map<std::string, std::array<double, 2>> target_bounds;

@@ -172,10 +172,11 @@ struct Outcome {
   std::vector<fit::Sample> samples;  ///< A fit's.
   /// A gradient job's, of each try in which a beat slept.
   std::vector<model::Estimate> estimates;
+  std::optional<fit::Handover> handover;  ///< A fit's.
   ADHEX_FIELDS(loss, misfit, beats, digest, manifest, outputs, saved, seconds, load_seconds,
                receipt, effort, recoveries, history, verdict, checks, computed_cells, nodes,
                threads, dense_reruns, field_errors, source_gradient, timeline, digests,
-               other_reruns, samples, estimates)
+               other_reruns, samples, estimates, handover)
 
   /// How often a beat was computed again to keep the bound.
   std::uint32_t reruns() const { return dense_reruns + other_reruns; }

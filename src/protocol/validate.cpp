@@ -315,10 +315,10 @@ void validate_ranges(const std::vector<fit::SourceRange>& ranges) {
   }
 }
 
-void validate_inside_starts(const Job& job) {
+void validate_inside_starts(const Job& job, const std::vector<fit::InsideStart>& starts) {
   const model::Problem& problem = job.problem;
   int least = 0;
-  for (const fit::InsideStart& inside : job.fit.inside) {
+  for (const fit::InsideStart& inside : starts) {
     within("the beat of a second start", inside.beat, least,
            static_cast<int>(problem.beats.size()) - 1);
     least = inside.beat + 1;
@@ -350,7 +350,16 @@ void validate_sources(const Job& job, model::ReadoutKind readout) {
   if (!std::ranges::equal(job.fit.sources, numbers, {}, &fit::SourceRange::first))
     bad_input("the fit's sources are not those of its beats");
   validate_ranges(job.fit.sources);
-  validate_inside_starts(job);
+  validate_inside_starts(job, job.fit.inside);
+  if (const std::optional<fit::Continuation>& continuation = job.fit.continuation) {
+    within("the number of further iterations", continuation->iterations, 0, job.fit.iterations);
+    within("the number of probes", continuation->earlier.probes, 0, limits::iterations);
+    if (continuation->own_sources.size() != numbers.size() ||
+        continuation->own_inside.size() != job.fit.inside.size())
+      bad_input("the sources of the fit's first guess are not like those that it continues");
+    validate_ranges(continuation->own_sources);
+    validate_inside_starts(job, continuation->own_inside);
+  }
   for (const fit::SiteRegion& region : job.fit.site_regions) {
     finite("a site_region", region);
     positive("the width of a site_region", region.width);

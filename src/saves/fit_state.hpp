@@ -45,9 +45,11 @@ struct Ending {
   std::vector<fit::Sample> samples;  ///< Those that its ensemble has drawn so far.
   /// The register that is 1 where searches with other filters, about as good, have other fields.
   std::optional<std::string> disputed;
+  bool has_open_trial = false;  ///< If so, nothing has any trust. See driver::leave_open().
+  int earlier_iterations = 0;   ///< Of the fit that this search has continued, if it has.
   ADHEX_FIELDS(history, verdict, beats, set_aside, reading, radius, loss, ended_early, shows_level,
                was_held_back, has_weak_site, has_rival, filter_saving, may_be_window, samples,
-               disputed)
+               disputed, has_open_trial, earlier_iterations)
 };
 
 /// One of a beat's several stimuli, which failed or nearly so in an evaluation.
@@ -72,7 +74,11 @@ struct Ensemble {
   std::vector<fit::Texture> textures;  ///< For each unknown.
   int members = 0;                     ///< Finished ones.
   fit::Factors skew{};                 ///< The next one's, if it gives a sample.
-  ADHEX_FIELDS(textures, members, skew)
+  int failures = 0;                    ///< Those that blew up. Others take their places.
+  ADHEX_FIELDS(textures, members, skew, failures)
+
+  /// The number from which the next one takes its random numbers.
+  int draw() const { return members + failures; }
 };
 
 // The phases, in their order. Saves hold their numbers, so a new phase takes an unused one.

@@ -240,6 +240,11 @@ void SaveTracker::repeat_beat() {
   repeated_from_ = next_;
 }
 
+void SaveTracker::give_up_evaluation() {
+  unbegun_ = static_cast<int>(assignment_.job.problem.beats.size());
+  end_beat(true);
+}
+
 bool SaveTracker::goes_back(const Position& to) const {
   return last_ && last_number() >= repeated_from_ && comes_before(to, last_->position);
 }

@@ -78,6 +78,8 @@ class SaveTracker {
   void end_beat(bool last);
   /// Ends the beat, so that it can begin again in another way.
   void repeat_beat();
+  /// Ends the beat, and with it the evaluation, whatever is left of that.
+  void give_up_evaluation();
   /// The number of the save at tick 0, while a beat is open.
   std::optional<std::uint32_t> first_save() const;
   /// Of the open beat.

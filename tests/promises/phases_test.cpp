@@ -205,6 +205,42 @@ TEST(Phases, AFitThatDrawsSamplesDoesToo) {
   }
 }
 
+template <class Phase>
+void expect_stop_to_leave_open(const CutJob& job, const std::string& question) {
+  SCOPED_TRACE(question);
+  Rig rig(job, 2);
+  rig.run([&] { return rig.saved_fit().is_in<Phase>(); });
+  ASSERT_FALSE(rig.outcome);
+  rig.stop_fit();
+  rig.run();
+  EXPECT_THAT(rig.outcome.value().verdict,
+              ::testing::HasSubstr("It ended before it knew whether " + question));
+  EXPECT_THAT(rig.output(fit::trust_name), ::testing::Each(0));
+}
+
+TEST(Phases, AStopInAnyTrialLeavesItsQuestionOpenAndNoTrust) {
+  using namespace saves;
+  expect_stop_to_leave_open<Searching>(fit_with_rival_searches(), "a front enters");
+  expect_stop_to_leave_open<TryingSignals>(fit_with_rival_searches(), "the signals begin");
+  expect_stop_to_leave_open<DoublingSites>(small_fit(12), "stimulus 0");
+  expect_stop_to_leave_open<TryingWindow>(fit_in_a_window(), "the tissue goes on");
+}
+
+// Only a narrow range of amplitudes spares the fit itself.
+TEST(Phases, AFitGoesOnFromEverySaveThoughItsMembersBlowUp) {
+  for (int gain = 86; gain > 50; --gain) {
+    CutJob job = with_samples(small_fit(3));
+    for (model::Stimulus& site : job.job.problem.beats[0].stimuli) site.amplitude *= gain;
+    Rig rig(job, 1);
+    rig.run();
+    if (!rig.outcome || rig.outcome->verdict.find("were left out") == std::string::npos) continue;
+    EXPECT_THAT(go_on_from_every_save(job),
+                ::testing::Contains(saves::FittingMember::stored_number));
+    return;
+  }
+  FAIL() << "no fit has outlived a member that blew up";
+}
+
 TEST(Phases, APredictionGoesOnFromEverySaveOfEachSample) {
   go_on_from_every_save(small_prediction());
 }

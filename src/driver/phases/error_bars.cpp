@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "driver/phases/checks.hpp"
-#include "driver/phases/search.hpp"
+#include "driver/phases/side_search.hpp"
 #include "fit/sampler.hpp"
 
 namespace adhex::driver {
@@ -133,18 +133,21 @@ sweep::Names kept_by(Fit& fit, saves::Ensemble& ensemble) {
   return names;
 }
 
-/// A fit that is stopped has no error bars, and keeps its samples if they are enough.
-void give_up(Fit& fit) {
+/// A fit whose ensemble has not been finished has no error bars, and keeps its samples if they are
+/// enough.
+void give_up(Fit& fit, SideEnd end) {
   saves::Ending& ending = fit.saved.ending.value();
   const std::optional<fit::Sampling>& sampling = fit.settings.sampling;
   if (std::ssize(ending.samples) < fit::least_samples) ending.samples.clear();
-  if (!sampling || sampling->has_error_bars)
-    ending.verdict.remark(Concern::error_bars, "It was stopped before it had error bars.");
+  const auto remark = [&](const std::string& when) {
+    ending.verdict.remark(
+        Concern::error_bars,
+        fmt::format("It {} {}.", end == SideEnd::failed ? "gave up" : "was stopped", when));
+  };
+  if (!sampling || sampling->has_error_bars) remark("before it had error bars");
   if (sampling) {
-    ending.verdict.remark(Concern::error_bars, ending.samples.empty()
-                                                   ? "It was stopped before it had samples."
-                                                   : fmt::format("It was stopped after {} samples.",
-                                                                 ending.samples.size()));
+    remark(ending.samples.empty() ? "before it had samples"
+                                  : fmt::format("after {} samples", ending.samples.size()));
   }
   begin_result(fit, false);
 }
@@ -154,9 +157,17 @@ Routine go_on(Fit& fit, saves::Ensemble& ensemble) {
   const Fitted fitted(fit);
   const auto remark =
       std::bind_front(&fit::Verdict::remark, &fitted.ending.verdict, Concern::error_bars);
-  if (fit.is_stopping) co_return give_up(fit);
-  if (ensemble.members < fit.settings.members)
+  const bool has_failed = ensemble.failures >= fit.settings.members;
+  if (!fit.is_stopping && !has_failed && ensemble.members < fit.settings.members)
     co_return fit.become(saves::PlantingMember{ensemble});
+  if (ensemble.failures > 0) {
+    remark(fmt::format(
+        "Of {} tissues that it drew for its intervals, {} blew up and were left out, which may "
+        "make the intervals too narrow: give a smaller time.dt, or weaker stimuli.",
+        ensemble.draw(), ensemble.failures));
+  }
+  if (fit.is_stopping || has_failed)
+    co_return give_up(fit, has_failed ? SideEnd::failed : SideEnd::stopped);
   if (fit.settings.sampling && !fit.settings.sampling->has_error_bars)
     co_return begin_result(fit, false);
   if (fitted.ending.ended_early)
@@ -176,6 +187,23 @@ Routine go_on(Fit& fit, saves::Ensemble& ensemble) {
   begin_result(fit, true);
 }
 
+/// For a member that has stopped or failed.
+Routine leave_out(Fit& fit, saves::Ensemble ensemble, SideEnd end) {
+  const Fitted fitted(fit);
+  for (const fit::Unknown& unknown : fit.settings.unknowns)
+    fit.ops.emplace_back(fit::Drop{{fit::truth_name(unknown, ensemble.draw())}});
+  StandIns own{fitted.start().inside};
+  co_await fit.substitute(std::move(own));
+  fitted.bring_back();
+  if (end == SideEnd::failed) {
+    ++ensemble.failures;
+    ensemble.skew = {};
+    if (is_skewed(fit.settings)) co_await draw_skew(fitted, ensemble.draw(), ensemble.skew);
+  }
+  co_await fit.settle(Ops());
+  co_await go_on(fit, ensemble);
+}
+
 class PlantingMember : public FitPhase {
  public:
   PlantingMember(Fit& fit, saves::PlantingMember& saved)
@@ -190,8 +218,11 @@ class PlantingMember : public FitPhase {
     } else {
       for (const fit::ErrorBar& bar : bars_of(fit_, ensemble_)) co_await plant(bar);
     }
-    co_await fit_.runner.evaluate(fit_.trial(false));
-    std::ranges::copy(member_recordings(fitted_, ensemble_.members), std::back_inserter(fit_.ops));
+    bool has_failed = false;
+    Routine evaluation = fit_.runner.evaluate(fit_.trial(false));
+    co_await attempt(fit_, std::move(evaluation), has_failed);
+    if (has_failed) co_return co_await leave_out(fit_, ensemble_, SideEnd::failed);
+    std::ranges::copy(member_recordings(fitted_, ensemble_.draw()), std::back_inserter(fit_.ops));
     co_await fit_.settle(Ops());
     fit_.become(saves::FittingMember{ensemble_});
   }
@@ -204,10 +235,10 @@ class PlantingMember : public FitPhase {
  private:
   template <class Planter>
   Routine plant(const Planter& planter) {
-    add_all(planter.draw_detail(ensemble_.members), fit_.ops);
+    add_all(planter.draw_detail(ensemble_.draw()), fit_.ops);
     sweep::Totals drawn;
     co_await fit_.runner.run(std::move(fit_.ops), drawn);
-    fit_.ops = ops_of(planter.plant(ensemble_.members, values_of(drawn.sums)));
+    fit_.ops = ops_of(planter.plant(ensemble_.draw(), values_of(drawn.sums)));
   }
 
   saves::Ensemble& ensemble_;
@@ -220,19 +251,29 @@ class FittingMember : public FitPhase {
       : FitPhase(fit), ensemble_(saved.ensemble), search_(fit, start(), saved.optimiser) {}
 
   Routine run() override {
-    co_await search_.step();
-    if (!search_.has_ended()) co_return;
+    SideEnd end = SideEnd::not_yet;
+    co_await step_aside(fit_, search_, end);
+    if (end == SideEnd::not_yet) co_return;
     search_.drop_registers();
-    saves::Ensemble next{ensemble_.textures, ensemble_.members + 1, ensemble_.skew};
+    if (end != SideEnd::decided) co_return co_await leave_out(fit_, ensemble_, end);
+    saves::Ensemble next = ensemble_;
+    ++next.members;
     saves::Ending found{.history = search_.history(),
                         .beats = fit_.runner.beats,
                         .set_aside = fit_.runner.state.left_out.set_aside,
                         .radius = fitted_.ending.radius};
-    if (is_skewed(fit_.settings)) co_await draw_skew(Fitted(fit_, found), next.members, next.skew);
+    if (is_skewed(fit_.settings)) {
+      StandIns with_first_guess = stand_ins();
+      with_first_guess.others.erase(fit::guess_name("sigma_l"));
+      co_await fit_.substitute(std::move(with_first_guess));
+      co_await draw_skew(Fitted(fit_, found), next.draw(), next.skew);
+      co_await fit_.substitute(stand_ins());
+    }
     for (const fit::Sampler& sampler : samplers_of(fit_, ensemble_))
-      add_all(sampler.take_found(ensemble_.members, sweep::fitted_name("")), fit_.ops);
+      add_all(sampler.take_found(ensemble_.draw(), ensemble_.members, sweep::fitted_name("")),
+              fit_.ops);
     for (const fit::ErrorBar& bar : bars_of(fit_, ensemble_))
-      add_all(bar.add_error(ensemble_.members), fit_.ops);
+      add_all(bar.add_error(ensemble_.draw(), ensemble_.members), fit_.ops);
     if (fit_.settings.sampling) co_await add_sample(found);
     co_await fit_.settle(Ops());
     co_await go_on(fit_, next);
@@ -241,7 +282,7 @@ class FittingMember : public FitPhase {
     sweep::Names names = kept_by(fit_, ensemble_);
     for (const fit::Unknown& unknown : fit_.settings.unknowns) {
       if (fit_.settings.sampling || !unknown.is_fibre())
-        names.push_back(fit::truth_name(unknown, ensemble_.members));
+        names.push_back(fit::truth_name(unknown, ensemble_.draw()));
     }
     for (const auto& [input, name] : stand_ins().made_up(fit_.problem)) names.push_back(name);
     return names;
@@ -254,18 +295,17 @@ class FittingMember : public FitPhase {
   const Search* search() const override { return &search_; }
   StandIns stand_ins() const override {
     return {.inside = fitted_.start().inside,
-            .recordings = member_recordings(fitted_, ensemble_.members),
+            .recordings = member_recordings(fitted_, ensemble_.draw()),
             .others = varied_inputs(fit_)};
   }
 
  private:
   Start start() const {
     Start start = fitted_.start();
-    if (fit_.settings.sampling) start.sample = ensemble_.members;
+    if (fit_.settings.sampling) start.sample = ensemble_.draw();
     return start;
   }
 
-  /// A search that was stopped gives none.
   Routine add_sample(const saves::Ending& found) {
     // A member's search is short, but its anisotropy may explain more than the fit's.
     double unexplained = std::min(unexplained_in(found), unexplained_in(fitted_.ending));
@@ -275,7 +315,6 @@ class FittingMember : public FitPhase {
     fitted_.bring_back();
     for (const fit::Sampler& sampler : samplers_of(fit_, ensemble_))
       add_all(sampler.write_sample(ensemble_.members, unexplained), fit_.ops);
-    if (search_.optimiser().reason().kind == fit::Reason::Kind::request) co_return;
     fitted_.ending.samples.push_back(
         {ensemble_.skew, found.history.empty() ? fitted_.sources() : found.history.back().sources});
   }
@@ -288,6 +327,8 @@ class FittingMember : public FitPhase {
 }  // namespace
 
 Routine begin_error_bars(Fit& fit) {
+  const Fitted fitted(fit);
+  if (fitted.ending.has_open_trial) co_await fit.settle(fitted.distrusting(fit.settings.unknowns));
   if (fit.settings.members == 0) co_return begin_result(fit, false);
   saves::Ensemble ensemble;
   ensemble.textures.resize(fit.settings.unknowns.size());
@@ -299,7 +340,6 @@ Routine begin_error_bars(Fit& fit) {
     bar.take_detail(sums);
   }
   fit::share_textures(ensemble.textures);
-  const Fitted fitted(fit);
   for (fit::Sampler& sampler : samplers_of(fit, ensemble)) sampler.lengthen_detail();
   if (is_skewed(fit.settings)) co_await draw_skew(fitted, 0, ensemble.skew);
   co_await go_on(fit, ensemble);

@@ -54,6 +54,10 @@ Routine Fit::substitute(StandIns stand_ins) {
         op.by.try_emplace(input, fit::inside_name(input));
     }
   }
+  for (const auto& [input, pieces] : runner.assignment.job.inputs) {
+    if (!goes_on() && runner.assignment.job.inputs.contains(fit::own_name(input)))
+      op.by.try_emplace(input, fit::own_name(input));
+  }
   TeamOps all = runner.stages.for_first_team(std::exchange(ops, {}));
   for (Ops& own : all) {
     for (const auto& [input, name] : made_up) own.emplace_back(sweep::HandOut{name});
@@ -63,13 +67,19 @@ Routine Fit::substitute(StandIns stand_ins) {
   co_await runner.stages.run(std::move(all), totals, runner.saves.first_tick());
 }
 
+bool Fit::goes_on() const {
+  const auto* searching = std::get_if<saves::Searching>(&saved.phase);
+  return settings.continuation && searching != nullptr && searching->tried.empty();
+}
+
 fit::Settings Fit::started_settings(const Start& start) const {
-  fit::Settings started = fit::started_from(settings, start.inside);
+  fit::Settings started =
+      fit::started_from(goes_on() ? going_on(settings) : afresh(settings), start.inside);
   mirror_sites(problem, start.reading.mirrored, started);
   if (start.sample) {
     const saves::Ending& ending = saved.ending.value();
-    fit::settle_member(*start.sample, ending.history, freedom_of(problem, settings, ending.beats),
-                       started);
+    fit::settle_member(*start.sample, problem, ending.history,
+                       freedom_of(problem, settings, ending.beats), started);
   }
   return started;
 }

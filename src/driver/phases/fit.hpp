@@ -41,6 +41,8 @@ struct Fit {
   /// Has every team take these.
   Routine substitute(StandIns stand_ins);
 
+  /// Whether the present phase begins where an earlier fit ended. See fit::Continuation.
+  bool goes_on() const;
   fit::Settings started_settings(const Start& start) const;
   /// Those that a search hands on: the beats' outputs and the fields.
   sweep::Names fitted_registers() const;

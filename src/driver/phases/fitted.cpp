@@ -23,11 +23,32 @@ bool Fitted::is_heart() const {
   return equation_of(problem).info().readout != model::ReadoutKind::traces;
 }
 
+int Fitted::iterations() const {
+  return ending.earlier_iterations + std::max(static_cast<int>(ending.history.size()) - 1, 0);
+}
+
 bool Fitted::is_first_look() const {
-  constexpr int fewest_iterations = 12;
-  const auto iterations = std::ssize(ending.history) - 1;
-  const bool was_stopped = ending.verdict.reason.kind == fit::Reason::Kind::request;
-  return iterations < fewest_iterations && (was_stopped || iterations >= settings.iterations);
+  const fit::Reason::Kind reason = ending.verdict.reason.kind;
+  const bool is_at_limit =
+      iterations() >= settings.iterations && reason != fit::Reason::Kind::minimum;
+  return iterations() < fit::fewest_iterations &&
+         (reason == fit::Reason::Kind::request || is_at_limit);
+}
+
+fit::Handover Fitted::handover() const {
+  const bool was_cut = is_first_look() || ending.verdict.reason.kind == fit::Reason::Kind::request;
+  return {was_cut ? iterations() : std::max(settings.iterations, fit::fewest_iterations),
+          ending.was_held_back, probes().count, probes().coarse};
+}
+
+fit::Probes Fitted::probes() const {
+  const fit::Probes own = fit::probes_for(ending.history);
+  if (!settings.continuation) return own;
+  const fit::Handover& earlier = settings.continuation->earlier;
+  const bool suits = earlier.has_coarse_probes ? settings.coarse.has_value() : !own.coarse;
+  return suits && earlier.probes >= own.count
+             ? fit::Probes{earlier.probes, earlier.has_coarse_probes}
+             : own;
 }
 
 bool Fitted::has_too_few_points() const {

@@ -33,6 +33,11 @@ struct Fitted {
                              static_cast<int>(ending.samples.size()));
   }
   bool is_heart() const;
+  /// With those of the fit that it has continued.
+  int iterations() const;
+  fit::Handover handover() const;
+  /// A continued fit has no fewer than the earlier one, or its trust would be rougher.
+  fit::Probes probes() const;
   /// Whether a low limit of iterations or an early stop has cut it off, so that slight signs in it
   /// mean nothing.
   bool is_first_look() const;

@@ -146,8 +146,9 @@ Routine OwnSearch::end() {
         (fit_.problem.sleeps && settings.trial_tolerance(fit_.problem.tolerance)))
       take_misfit(evaluated(fit_.problem, fit_.runner.beats), history.back());
   }
-  const fit::Course course = optimiser().course().value_or(fit::Course{
-      fit::ended_early(history, optimiser().converged(), settings.iterations), iterations()});
+  const int limit = fit_.started_settings(start()).iterations;
+  const fit::Course course = optimiser().course().value_or(
+      fit::Course{fit::ended_early(history, optimiser().converged(), limit), iterations()});
   fit::Evidence evidence{optimiser().reason(), beats, settings.noise,
                          history.empty() ? 0 : history.back().on_bound, course.ended_early};
   evidence.weak_site = weak_site(saved_.lost_site, course.conducting_iterations, fit_.runner.beats);
@@ -163,7 +164,9 @@ Routine OwnSearch::end() {
                        .ended_early = evidence.still_gaining};
   ending.shows_level = course.shows_level;
   ending.has_weak_site = evidence.weak_site && evidence.weak_site->fires;
-  ending.was_held_back = optimiser().was_held_back();
+  ending.was_held_back = optimiser().was_held_back() ||
+                         (fit_.goes_on() && settings.continuation.value().earlier.was_held_back);
+  if (fit_.goes_on()) ending.earlier_iterations = settings.iterations - limit;
   if (!misses_the_recordings(evidence)) saved_.at_guess.clear();
   for (std::size_t beat = 0; beat < saved_.at_guess.size(); ++beat)
     ending.beats[beat].outcome.at_guess = saved_.at_guess[beat];

@@ -26,7 +26,7 @@ class TrustPhase : public FitPhase {
   sweep::Names kept_after(int probes) const;
 
   Fitted fitted_{fit_};
-  fit::Probes probes_ = fit::probes_for(fitted_.ending.history);
+  fit::Probes probes_ = fitted_.probes();
 };
 
 }  // namespace adhex::driver

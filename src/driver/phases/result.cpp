@@ -50,6 +50,7 @@ class Finishing : public FitPhase {
     runner.beats = ending.beats;
     runner.outcome.history = ending.history;
     runner.outcome.samples = ending.samples;
+    runner.outcome.handover = fitted.handover();
     runner.outcome.verdict = ending.verdict.text();
     runner.outcome.loss =
         ending.loss.value_or(ending.history.empty() ? fitted.misfit() : ending.history.back().loss);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "driver/phases/checks.hpp"
+#include "driver/phases/rival_search.hpp"
 #include "driver/phases/signals.hpp"
 #include "fit/bearings.hpp"
 #include "fit/signatures.hpp"
@@ -42,11 +43,21 @@ double start_of(const model::Problem& placed, int beat) {
   return placed.beats[beat].stimuli.empty() ? 0 : start;
 }
 
+/// What the job's own conductivity has, such as a fast layer, is no sign of the fit's. So a fitted
+/// one is taken over its first guess.
 Routine try_on_field(const Fitted& fitted, const std::string& field, fit::FlatterRivals& rivals) {
+  const std::string change = "rival.change";
+  const bool has_guess = std::ranges::count(fitted_conductivities(fitted.settings), field) > 0;
   for (int beat = 0; beat < std::ssize(fitted.problem.beats); ++beat) {
     if (!fitted.problem.beats[beat].timed()) continue;
-    Ops ops{fit::SumBearings{model::activation_name(beat), field, fields_of_fibres(fitted.problem),
-                             fit::bearing_bin(fitted.problem.grid, fitted.ending.radius)}};
+    Ops ops;
+    if (has_guess)
+      ops.emplace_back(fit::Pair{change, fit::Pair::quotient, field, fit::guess_name(field)});
+    ops.insert(ops.end(),
+               {fit::SumBearings{model::activation_name(beat), has_guess ? change : field,
+                                 fields_of_fibres(fitted.problem),
+                                 fit::bearing_bin(fitted.problem.grid, fitted.ending.radius)},
+                fit::Drop{{change}}});
     Values sums;
     co_await fitted.fit.add_up(std::move(ops), sums);
     rivals.add_beat(sums);
@@ -117,6 +128,24 @@ Routine try_anisotropy(const Fitted& fitted, const std::vector<fit::Unknown>& un
   }
 }
 
+/// A low-pass that no rival's form matches is taken up by the tissue, and only ever slows it. That
+/// leaves no sign but a speed far below the one that the job expects.
+Routine doubt_slow_tissue(const Fitted& fitted, std::string& fault) {
+  constexpr double telling_ratio = 1.6;
+  const sweep::Names fields = fitted_conductivities(fitted.settings);
+  if (fields.empty() || !is_speed_open_to_filter(fitted.problem)) co_return;
+  const std::string slow = "rival.slow";
+  const std::string& field = fields.front();
+  Ops ops{fit::Combine{slow, {{1, fit::guess_name(field)}, {-telling_ratio, field}}},
+          fit::Map{fit::Map::positive, slow}, fit::SumRegions{slow}, fit::Drop{{slow}}};
+  Values sums;
+  co_await fitted.fit.add_up(std::move(ops), sums);
+  if (2 * sums[0] <= sums[1]) co_return;
+  fault =
+      "Most of the tissue is far slower than its first guess, as it would seem behind a steep "
+      R"(low-pass, so the speed has no trust. Give signal_filter, which may be "none".)";
+}
+
 }  // namespace
 
 Routine draw_skew(const Fitted& searched, int member, fit::Factors& skew) {
@@ -132,8 +161,12 @@ Routine draw_skew(const Fitted& searched, int member, fit::Factors& skew) {
 Routine try_rivals(const Fitted& fitted) {
   std::vector<fit::Unknown> unknowns = fitted.trust().unknowns_of(fit::Phase::front);
   std::erase_if(unknowns, std::not_fn(sets_speed));
-  if (!fitted.is_heart() || unknowns.empty() || fitted.ending.has_weak_site) co_return;
-  if (const std::string fault = doubt_of_filter(fitted.problem, fitted.ending); !fault.empty()) {
+  if (!fitted.is_heart() || unknowns.empty() || fitted.ending.has_weak_site ||
+      fitted.ending.has_open_trial)
+    co_return;
+  std::string fault = doubt_of_filter(fitted.problem, fitted.ending);
+  if (fault.empty()) co_await doubt_slow_tissue(fitted, fault);
+  if (!fault.empty()) {
     co_await fitted.fit.settle(fitted.distrusting(unknowns));
     co_return fitted.ending.verdict.fail(Concern::rival, fault);
   }

@@ -25,6 +25,7 @@
 #include "driver/phases/fitted.hpp"
 #include "driver/phases/own_search.hpp"
 #include "driver/phases/rival_search.hpp"
+#include "driver/phases/side_search.hpp"
 #include "fit/objective.hpp"
 #include "model/observables/delay.hpp"
 #include "model/observables/names.hpp"
@@ -266,22 +267,39 @@ void remark_on_filters(const model::Problem& problem, saves::Ending& best) {
                   *beat, best.beats[*beat].outcome.signal_filter.low_pass));
 }
 
-/// Searches again, or else makes the best search the result.
-void try_next_reading(Fit& fit, saves::TryingSignals trial) {
-  const auto rivals = rivals_left(fit.problem, trial);
-  if (!rivals.empty() && !fit.is_stopping) {
-    std::tie(trial.doubt, trial.reading) = rivals.front();
-    return search_again(fit, std::move(trial));
-  }
-  const auto frees_offsets = [](const auto& rival) { return rival.second.frees_offsets; };
-  if (!trial.best.reading.frees_offsets && std::ranges::any_of(rivals, frees_offsets)) {
-    trial.best.verdict.fail(fit::Concern::signal_clock,
-                            "It ended before it knew whether the signals begin with the run: "
-                            "continue it, or give signal_offset.");
-  }
+Question question_of(Doubt doubt) {
+  if (doubt == Doubt::offsets)
+    return {Concern::signal_clock, "the signals begin with the run", "give signal_offset"};
+  if (doubt == Doubt::filter)
+    return {Concern::signal_clock, "the signals have passed a low-pass", "give signal_filter"};
+  return {Concern::direction, "a front runs the other way", "check the sites"};
+}
+
+/// Makes the best search the result. The rivals that are left, if any, have this `end`.
+void end_trial(Fit& fit, saves::TryingSignals trial, SideEnd end) {
+  std::set<Doubt> open;
+  for (const auto& [doubt, reading] : rivals_left(fit.problem, trial)) open.insert(doubt);
+  for (const Doubt doubt : open) leave_open(question_of(doubt), end, trial.best);
   remark_on_filters(fit.problem, trial.best);
   podium_of(fit, trial).award(std::move(trial.best));
   fit.become(saves::SuspectingSites{});
+}
+
+void try_next_reading(Fit& fit, saves::TryingSignals trial) {
+  const auto rivals = rivals_left(fit.problem, trial);
+  if (rivals.empty() || fit.is_stopping ||
+      trial.best.verdict.reason.kind == fit::Reason::Kind::request)
+    return end_trial(fit, std::move(trial), SideEnd::stopped);
+  std::tie(trial.doubt, trial.reading) = rivals.front();
+  search_again(fit, std::move(trial));
+}
+
+/// A rival begins at the same start, and so can't clear it.
+void keep_doubt_of_start(const saves::Ending& beaten, saves::Ending& winner) {
+  winner.has_open_trial = beaten.has_open_trial;
+  for (const fit::Verdict::Note& note : beaten.verdict.notes) {
+    if (note.concern == Concern::start) winner.verdict.notes.push_back(note);
+  }
 }
 
 class TryingSignals : public FitPhase {
@@ -292,13 +310,18 @@ class TryingSignals : public FitPhase {
         search_(fit, {saved.best.history.back().inside, saved.reading}, saved.search) {}
 
   Routine run() override {
-    co_await search_.step();
-    if (!search_.has_ended()) co_return;
+    SideEnd end = SideEnd::not_yet;
+    co_await step_aside(fit_, search_, end);
+    if (end == SideEnd::not_yet) co_return;
+    if (end != SideEnd::decided) {
+      search_.drop_registers();
+      co_await fit_.settle(Ops());
+      co_return end_trial(fit_, saved_, end);
+    }
     co_await search_.end();
     saves::TryingSignals next{
         .best = saved_.best, .replaced = saved_.replaced, .tried = saved_.tried};
-    if (search_.optimiser().reason().kind != fit::Reason::Kind::request)
-      next.tried.push_back(saved_.reading);
+    next.tried.push_back(saved_.reading);
     const bool has_won = is_better(fit_.problem, fit_.saved.ending.value(), next.best);
     const std::optional<std::string> disputed = mark_disputes(next, has_won);
     if (has_won) {
@@ -306,6 +329,7 @@ class TryingSignals : public FitPhase {
       podium_of(fit_, next).clear();
       ++next.replaced;
       next.best = fit_.saved.ending.value();
+      keep_doubt_of_start(saved_.best, next.best);
       podium_of(fit_, next).fill();
     }
     next.best.disputed = disputed;
@@ -361,6 +385,12 @@ bool may_try_signals(const model::Problem& problem) {
          std::ranges::any_of(problem.beats, has_direction_in_doubt);
 }
 
+bool is_speed_open_to_filter(const model::Problem& problem) {
+  return std::ranges::all_of(problem.beats, [](const model::Beat& beat) {
+    return has_filter_in_doubt(beat) && beat.has_only_signals();
+  });
+}
+
 void mirror_sites(const model::Problem& problem, const std::set<int>& beats,
                   fit::Settings& settings) {
   for (const int beat : beats) {
@@ -399,7 +429,9 @@ std::string doubt_of_filter(const model::Problem& problem, const saves::Ending& 
 
 Routine begin_signal_trial(Fit& fit) {
   const saves::Ending& first = fit.saved.ending.value();
-  if (!may_try_signals(fit.problem) || Fitted(fit).is_first_look())
+  const bool was_stopped = first.verdict.reason.kind == fit::Reason::Kind::request;
+  const bool asks_for_none = Fitted(fit).is_first_look() && !was_stopped;
+  if (!may_try_signals(fit.problem) || first.history.empty() || asks_for_none)
     co_return fit.become(saves::SuspectingSites{});
   co_await weigh_filters(fit);
   saves::TryingSignals trial{.best = first};

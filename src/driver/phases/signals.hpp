@@ -11,6 +11,8 @@ inline Leeway leeway_of(const saves::SignalReading& reading, double least_smooth
 }
 
 bool may_try_signals(const model::Problem& problem);
+/// Whether only signals show the speed, and the job states the filter of none.
+bool is_speed_open_to_filter(const model::Problem& problem);
 
 /// Has the sites of these beats begin on the grid's other side.
 void mirror_sites(const model::Problem& problem, const std::set<int>& beats,

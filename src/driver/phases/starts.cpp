@@ -6,6 +6,7 @@
 #include "driver/measures.hpp"
 #include "driver/phases/own_search.hpp"
 #include "driver/phases/planted.hpp"
+#include "driver/phases/side_search.hpp"
 #include "fit/judgement.hpp"
 #include "fit/pooling.hpp"
 
@@ -37,6 +38,12 @@ double growth_of_weight(const fit::Settings& settings, const saves::Ending& sear
   return own > 0 ? objective.weight(unknown, at) / own : 1;
 }
 
+/// The searches from all starts go on with the reading of the fit that they continue.
+saves::SignalReading first_reading(const fit::Settings& settings) {
+  const fit::Continuation earlier = settings.continuation.value_or(fit::Continuation());
+  return {.frees_offsets = earlier.frees_offsets, .filter_forms = earlier.filter_forms};
+}
+
 class Starting : public FitPhase {
  public:
   using FitPhase::FitPhase;
@@ -54,10 +61,18 @@ class Searching : public FitPhase {
   Searching(Fit& fit, saves::Searching& saved)
       : FitPhase(fit),
         saved_(saved),
-        search_(fit, {fit::next_start(fit.settings, saved.tried).value()}, saved.search) {}
+        search_(fit,
+                {fit::next_start(fit.settings, saved.tried).value(), first_reading(fit.settings)},
+                saved.search) {}
 
   Routine run() override {
-    co_await search_.step();
+    SideEnd end = SideEnd::not_yet;
+    Routine step = saved_.best ? step_aside(fit_, search_, end) : search_.step();
+    co_await step;
+    if (end == SideEnd::failed) {
+      search_.drop_registers();
+      co_return co_await award(saved_, end);
+    }
     if (!search_.has_ended()) co_return;
     co_await search_.end();
     if (fit_.settings.inside.empty()) co_return co_await begin_signal_trial(fit_);
@@ -86,6 +101,8 @@ class Searching : public FitPhase {
   /// Adds the last Ending to those `tried`.
   Routine enter_contest(std::vector<fit::Tried>& tried);
   Routine weigh_start();
+  /// Makes the best search the fit's Ending.
+  Routine award(const saves::Searching& contest, SideEnd end);
 
   saves::Searching& saved_;
   OwnSearch search_;
@@ -159,14 +176,22 @@ Routine Searching::weigh_start() {
 
   const bool goes_on = fit::next_start(fit_.settings, next.tried).has_value();
   if (goes_on && !fit_.is_stopping) co_return search_again(fit_, std::move(next));
-  saves::Ending& best = next.best.value();
   const bool was_stopped = search_.optimiser().reason().kind == fit::Reason::Kind::request;
-  if (goes_on || was_stopped || best.ended_early) {
-    best.verdict.fail(fit::Concern::start,
-                      "It ended before it knew whether a front enters from outside the grid: "
-                      "continue it, or pin the site.");
+  co_await award(next, goes_on || was_stopped ? SideEnd::stopped : SideEnd::decided);
+}
+
+Routine Searching::award(const saves::Searching& contest, SideEnd end) {
+  saves::Ending best = contest.best.value();
+  const Question entering{fit::Concern::start, "a front enters from outside the grid",
+                          "pin the site"};
+  if (end != SideEnd::decided) {
+    leave_open(entering, end, best);
+  } else if (best.ended_early) {
+    best.verdict.fail(entering.concern,
+                      fmt::format("It ended before it knew whether {}: continue it, or {}.",
+                                  entering.whether, entering.cure));
   }
-  podium_of(next.tried).award(std::move(best));
+  podium_of(contest.tried).award(std::move(best));
   co_await begin_signal_trial(fit_);
 }
 

@@ -219,7 +219,7 @@ Routine DoubtingWalls::conclude() {
   const bool found = regression_.shows_the_lead() && (has_edges || slowing > harmless_slowing);
   if (found) co_await distrust_near_leads(fitted_);
   fitted_.ending.may_be_window =
-      !found && has_edges && regression_.is_blind() && fitted_.ending.history.size() > 1;
+      !found && has_edges && regression_.is_blind() && fitted_.iterations() > 0;
   if (found && !fitted_.ending.verdict.has(Concern::rim)) {
     fitted_.ending.verdict.fail(Concern::rim,
                                 "The recorded fronts don't speed up before the tissue's edge as "

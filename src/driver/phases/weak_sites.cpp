@@ -14,6 +14,7 @@
 
 #include "driver/phases/probes.hpp"
 #include "driver/phases/rival_search.hpp"
+#include "driver/phases/side_search.hpp"
 #include "fit/judgement.hpp"
 #include "model/band/choice.hpp"
 #include "model/sources.hpp"
@@ -250,33 +251,27 @@ class DoublingSites : public FitPhase {
 };
 
 Routine DoublingSites::run() {
-  std::string undecided;
-  try {
-    co_await search_.step();
-    if (!search_.has_ended()) co_return;
-    const fit::Optimiser& optimiser = search_.optimiser();
-    if (optimiser.reason().kind == fit::Reason::Kind::request)
-      undecided = "the fit was stopped before it had tried a stronger one";
-    else if (optimiser.was_held_back() && !optimiser.converged())
-      undecided = "even a doubled one holds the search back";
-  } catch (const Failure& failure) {
-    // The job's own stimuli are sound. But nothing can follow a beat that is half run.
-    if (failure.kind() != FailureKind::refused || fit_.runner.saves.first_save()) throw;
-    fit_.ops.clear();
-    undecided = "a trial with a stronger one blew up";
-  }
-  if (!undecided.empty()) {
-    const auto [beat, stimulus] = saved_.sites.front();
-    fitted_.ending.verdict.fail(
-        Concern::weak_site,
-        fmt::format("Stimulus {} of beat {} fails if halved, and {}. It may have bent the fields, "
-                    "so nothing has any trust: make it wider.",
-                    stimulus, beat, undecided));
-    fitted_.ending.has_weak_site = true;
-  }
+  SideEnd end = SideEnd::not_yet;
+  co_await step_aside(fit_, search_, end);
+  if (end == SideEnd::not_yet) co_return;
   search_.drop_registers();
   co_await fit_.settle(Ops());
-  if (undecided.empty()) co_await compare_searches(preference_for(search_, fitted_));
+  const auto [beat, stimulus] = saved_.sites.front();
+  if (end != SideEnd::decided) {
+    const std::string bent = fmt::format(
+        "stimulus {} of beat {}, which fails if halved, has bent the fields", stimulus, beat);
+    leave_open({Concern::weak_site, bent, "make that stimulus wider"}, end, fitted_.ending);
+  } else if (search_.optimiser().was_held_back() && !search_.optimiser().converged()) {
+    fitted_.ending.has_weak_site = true;
+    fitted_.ending.verdict.fail(
+        Concern::weak_site,
+        fmt::format("Stimulus {} of beat {} fails if halved, and even a doubled one holds the "
+                    "search back. It may have bent the fields, so nothing has any trust: make it "
+                    "wider.",
+                    stimulus, beat));
+  } else {
+    co_await compare_searches(preference_for(search_, fitted_));
+  }
   fit_.become(saves::Probing{});
 }
 

@@ -15,6 +15,7 @@
 #include "driver/phases/checks.hpp"
 #include "driver/phases/edges.hpp"
 #include "driver/phases/rival_search.hpp"
+#include "driver/phases/side_search.hpp"
 #include "fit/judgement.hpp"
 #include "model/observables/observable.hpp"
 #include "model/parameter_names.hpp"
@@ -192,7 +193,7 @@ void drop_shifted_times(const Fitted& fitted) {
 /// A first look's rival gets as far as it did, so that a stopped one has the bits of a shorter one.
 std::optional<int> limit_of(const Fitted& fitted) {
   if (!fitted.is_first_look()) return std::nullopt;
-  return static_cast<int>(fitted.ending.history.size()) - 1;
+  return fitted.iterations();
 }
 
 class TryingWindow : public FitPhase {
@@ -201,12 +202,18 @@ class TryingWindow : public FitPhase {
       : FitPhase(fit), search_(fit, fitted_.start(), saved.optimiser, limit_of(fitted_)) {}
 
   Routine run() override {
-    co_await search_.step();
-    if (!search_.has_ended()) co_return;
+    SideEnd end = SideEnd::not_yet;
+    co_await step_aside(fit_, search_, end);
+    if (end == SideEnd::not_yet) co_return;
     search_.drop_registers();
     drop_shifted_times(fitted_);
     take_checked_trust(fit_, FitCheck::none_left);
-    co_await judge();
+    if (end == SideEnd::decided) {
+      co_await judge();
+    } else {
+      leave_open({Concern::rim, "the tissue goes on beyond its edge", "give the map a margin"}, end,
+                 fitted_.ending);
+    }
     fitted_.bring_back();
     co_await begin_error_bars(fit_);
   }
@@ -231,17 +238,9 @@ class TryingWindow : public FitPhase {
 
 Routine TryingWindow::judge() {
   fit::Verdict& verdict = fitted_.ending.verdict;
-  Ops ops{Combine{scratch_name, {}, 0.5}};
-  if (search_.optimiser().reason().kind == fit::Reason::Kind::request) {
-    verdict.remark(Concern::rim,
-                   "It was stopped before it knew whether the tissue goes on beyond its edge, so "
-                   "it has half the trust.");
-    fitted_.add_trust_only_in(scratch_name, ops);
-    co_return co_await fit_.settle(std::move(ops));
-  }
   const double preference = preference_for(search_, fitted_);
   if (preference < ruled_out) co_return co_await fit_.settle(Ops());
-  ops = {Combine{scratch_name}};
+  Ops ops{Combine{scratch_name}};
   for (const fit::Unknown& unknown : fit_.settings.unknowns) {
     if (!model::is_conductivity(unknown.name) && unknown.lift() == 0) continue;
     const std::string& field = unknown.targets.front();
@@ -289,7 +288,7 @@ Routine TryingWindow::judge() {
 
 Routine end_checks(Fit& fit) {
   const Fitted fitted(fit);
-  if (fitted.ending.may_be_window) {
+  if (fitted.ending.may_be_window && !fitted.ending.has_open_trial) {
     Ops ops{fit::SumRegions{fit::trust_name}};
     Values trusted;
     co_await fit.add_up(std::move(ops), trusted);

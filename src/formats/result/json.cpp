@@ -198,13 +198,24 @@ Json samples_json(const Result& result) {
   return json;
 }
 
+/// A preview knows only what a job that continues it could not fit again.
+Json previewed_beats(const fit::Iteration& last, std::size_t count) {
+  Json list(count, Json::object());
+  for (const fit::Recorder& recorder : last.evaluated.recorders) {
+    Json& beat = list.at(recorder.beat);
+    beat["signal_offset"] = recorder.signal_offset;
+    beat["signal_filter"] = filter_json(recorder.signal_filter);
+    if (recorder.chest_gain) beat["chest_gain"] = *recorder.chest_gain;
+  }
+  return list;
+}
+
 Json beats_json(const Result& result) {
   const model::Problem& problem = result.job.problem;
   Json list = json_of(result.outcome.beats);
   const Json sources = sources_json(result);
-  // Of its beats, a fit's preview knows only the sources.
-  while (!result.outcome.history.empty() && list.size() < sources.size())
-    list.push_back(Json::object());
+  if (list.empty() && !result.outcome.history.empty())
+    list = previewed_beats(result.outcome.history.back(), sources.size());
   for (std::size_t i = 0; i < std::min(list.size(), sources.size()); ++i) {
     if (!sources[i].empty()) list[i]["sources"] = sources[i];
   }
@@ -282,6 +293,12 @@ std::string result_json(const Result& result) {
       {"checks", json_of(outcome.checks)},
       {"verdict", outcome.verdict},
       {"history", json_of(outcome.history)}};
+  if (const std::optional<fit::Handover>& handover = outcome.handover) {
+    json["handover"] = {{"iterations", handover->iterations},
+                        {"held_back", handover->was_held_back},
+                        {"probes", handover->probes},
+                        {"coarse_probes", handover->has_coarse_probes}};
+  }
   if (!outcome.samples.empty()) json["samples"] = samples_json(result);
   if (const std::optional<model::Signals>& signals = result.job.problem.signals) {
     for (const model::Lead& lead : signals->leads) json["leads"].push_back(lead.name);

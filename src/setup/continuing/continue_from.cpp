@@ -4,6 +4,7 @@
 #include "formats/blame.hpp"
 #include "formats/job/record.hpp"
 #include "formats/job/sections.hpp"
+#include "formats/limits.hpp"
 #include "setup/continuing/earlier_beats.hpp"
 #include "setup/continuing/earlier_fields.hpp"
 #include "setup/continuing/earlier_samples.hpp"
@@ -44,6 +45,7 @@ Hash hash_of_findings(const EarlierResult& earlier,
     if (beat.contains("signal_filter")) found.push_back(beat["signal_filter"]);
   }
   if (!earlier.at("/samples").is_null()) found.push_back(earlier.at("/samples"));
+  if (!earlier.at("/handover").is_null()) found.push_back(earlier.at("/handover"));
   return checksum(found.dump());
 }
 
@@ -81,12 +83,29 @@ bool has_fitted_sharp_signals(const EarlierResult& earlier) {
          !history.back().contains("signal_smoothing");
 }
 
+/// A preview hands nothing over. It may have been any fit, so it counts as no first look.
+void take_course(const EarlierResult& earlier, FitSpec& fit) {
+  fit.goes_on_sharply = has_fitted_sharp_signals(earlier);
+  fit::Handover& taken = fit.settings.continuation.emplace().earlier;
+  const Json& history = earlier.at("/history");
+  const auto rows = static_cast<int>(history.is_array() ? history.size() : 0);
+  taken.iterations = std::max(rows - 1, fit::fewest_iterations);
+  if (earlier.at("/handover").is_null()) return;
+  blaming(earlier.key() + ": result.json", [&] {
+    const Entry handover(&earlier.at("/handover"), "handover");
+    taken.iterations = handover.peek("iterations").whole(0, limits::iterations);
+    taken.was_held_back = handover.peek("held_back").boolean();
+    taken.probes = handover.peek("probes").whole(0, limits::iterations);
+    taken.has_coarse_probes = handover.peek("coarse_probes").boolean();
+  });
+}
+
 }  // namespace
 
 void continue_from(const Section& table, JobFile& job) {
   const Names kept = read_kept(table["keep_own"], job);
   const EarlierResult earlier(table["continue_from"], job.arrays);
-  job.fit.is_near_signals = has_fitted_sharp_signals(earlier);
+  if (job.kind == JobKind::fit && job.purpose == Purpose::run) take_course(earlier, job.fit);
   for (FieldSpec& image : blaming(earlier.key(), [&] { return orienting_recordings(earlier); })) {
     if (has_array({}, *image.array())) {
       job.grid.replaced.push_back(std::move(image));

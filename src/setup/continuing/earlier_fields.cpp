@@ -83,6 +83,15 @@ FieldSpec take_field(const EarlierResult& earlier, const std::string& name,
   return field;
 }
 
+/// For the rivals of a continued fit: see fit::Continuation.
+void keep_own_guess(const std::string& name, JobFile& job) {
+  if (!job.fit.settings.continuation) return;
+  if (name == fit::fibres_name && job.fibres) job.fit.own_guesses[name] = *job.fibres;
+  for (const std::string& part : name == fit::fibres_name ? fibre_names : Names{name}) {
+    if (job.parameters.contains(part)) job.fit.own_guesses[part] = job.parameters.at(part);
+  }
+}
+
 void take_bounds(const EarlierResult& earlier, const std::string& name, JobFile& job) {
   if (name == fit::fibres_name || velocity_names.contains(name)) return;
   const std::vector<Entry> ends =
@@ -150,6 +159,7 @@ void take_fields(const EarlierResult& earlier, const Names& kept, JobFile& job) 
       job.fit.unfitted.push_back(name);
       take_bounds(earlier, name, job);
     }
+    if (unknown != nullptr && !unknown->is_factor()) keep_own_guess(name, job);
     if (is_fibre) {
       job.fibres = take_field(earlier, name, job.fibres, job);
       for (const std::string& part : fibre_names) job.parameters.erase(part);

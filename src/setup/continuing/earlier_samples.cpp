@@ -44,6 +44,21 @@ fit::Samples read_samples(const Entry& entry, std::size_t sources) {
   return samples;
 }
 
+/// A sample's site that its bounds have kept at the run's end gave nothing to that run. So it is
+/// one that the sample does not use, and must not fire in a longer run.
+void drop_idle_sites(const EarlierResult& earlier,
+                     const std::map<SourcePlace, EarlierSource>& sources, fit::Samples& samples) {
+  const Entry job(&earlier.at("/job"), "job");
+  const double end = job.peek("dt").positive() * job.peek("steps").positive();
+  for (fit::Sample& sample : samples.list) {
+    for (std::size_t i = model::source_start; const auto& [place, fitted] : sources) {
+      double& start = sample.sources[std::exchange(i, i + model::source_numbers)];
+      const double own = fitted.numbers[model::source_start];
+      if (start >= end && (own < end || own == model::never)) start = model::never;
+    }
+  }
+}
+
 }  // namespace
 
 void take_samples(const EarlierResult& earlier, const Entry& wanted, const Names& kept,
@@ -58,7 +73,9 @@ void take_samples(const EarlierResult& earlier, const Entry& wanted, const Names
     return;
   }
   fit::Samples samples = blaming(earlier.key() + ": result.json", [&] {
-    return read_samples({&earlier.at("/samples"), "samples"}, sources.size());
+    fit::Samples read = read_samples({&earlier.at("/samples"), "samples"}, sources.size());
+    drop_idle_sites(earlier, sources, read);
+    return read;
   });
   Names varied = varied_parameters(samples.changes);
   for (std::string& name : varied) name = model::array_of(name);

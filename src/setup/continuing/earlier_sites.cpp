@@ -249,14 +249,34 @@ class BeatTaker {
     }
   }
 
+  /// A fit keeps in doubt the clock and the filter that the job does not state, and only begins
+  /// with them free. A function has no trial, and nor has a beat whose sites come from its signals.
   void keep_fitting_recorder(std::size_t own, std::size_t beat) {
     BeatSpec& spec = job_.beats[beat];
+    std::optional<fit::Continuation>& first = job_.fit.settings.continuation;
+    const bool tries = first && !(spec.finds_sites && spec.has_only_signals());
     const Json& found = earlier_.at(fmt::format("/beats/{}/signal_offset", own));
-    if (spec.has_recorded_signals() && !spec.signal_offset_given && found.is_number() && found != 0)
-      spec.signal_term.offset_rule = model::Term::Offset::fitted;
+    if (spec.has_recorded_signals() && !spec.signal_offset_given && found.is_number() &&
+        found != 0) {
+      if (tries) {
+        first->frees_offsets = true;
+      } else if (first) {
+        spec.signal_term.offset = found;
+      } else {
+        spec.signal_term.offset_rule = model::Term::Offset::fitted;
+      }
+    }
     const Json& filter = earlier_.at(fmt::format("/beats/{}/signal_filter", own));
-    if (spec.has_recorded_signals() && !spec.signal_filter_given && filter.is_object())
-      spec.signal_term.open_filter = {true, true, true};
+    if (spec.has_recorded_signals() && !spec.signal_filter_given && filter.is_object()) {
+      using model::FilterForms;
+      const bool is_causal =
+          earlier_.at(fmt::format("/beats/{}/signal_filter/causal", own)) == true;
+      if (tries) {
+        first->filter_forms = is_causal ? FilterForms::causal : FilterForms::zero_phase;
+      } else {
+        spec.signal_term.open_filter = {true, true, true};
+      }
+    }
     if (spec.has_recorded_signals() && !spec.signal_gain_given && had_chest_gain(own))
       spec.has_chest_gain = spec.signal_term.fit_gain = true;
   }

@@ -1,5 +1,7 @@
 #include "setup/cutters/fit_defaults.hpp"
 
+#include "formats/limits.hpp"
+
 #include <algorithm>
 #include <cmath>
 
@@ -108,10 +110,8 @@ std::optional<fit::RecoveryPlan> plan_recovery(const Job& job) {
 }
 
 /// Each is at least twice what some beat has anyway. A very short fit has no iterations to spare.
-Values smoothings_of(const JobFile& file, const Job& job) {
-  constexpr int fewest_iterations = 12;
-  if (!job.problem.signals || file.fit.is_near_signals || job.fit.iterations < fewest_iterations)
-    return {};
+Values smoothings_of(const Job& job) {
+  if (!job.problem.signals || job.fit.iterations < fit::fewest_iterations) return {};
   double least = INFINITY;
   for (const model::Beat& beat : job.problem.beats)
     least = std::min(least, beat.signals.value().smoothing.value_or(INFINITY));
@@ -119,6 +119,33 @@ Values smoothings_of(const JobFile& file, const Job& job) {
   Values stages{32, 8};
   std::erase_if(stages, [&](double smoothing) { return smoothing < 2 * least; });
   return stages;
+}
+
+/// For a search with the job's limit of iterations.
+void plan_search(const JobFile& file, bool is_near_signals, Job& job) {
+  fit::Settings& settings = job.fit;
+  settings.smoothings = is_near_signals ? Values() : smoothings_of(job);
+  settings.recovery = plan_recovery(job);
+  // To smoothed signals, a lone site's late start looks like slow tissue, and would make up for a
+  // wrong guess. Where a beat has several sites, it is the fields that would make up for the
+  // starts.
+  settings.fields_first =
+      settings.staged && settings.timed_beats == 0 && !settings.smoothings.empty() &&
+      std::ranges::all_of(file.beats, [](const BeatSpec& beat) { return beat.stimuli.size() < 2; });
+}
+
+void plan_searches(const JobFile& file, Job& job) {
+  fit::Settings& settings = job.fit;
+  if (std::optional<fit::Continuation>& first = settings.continuation) {
+    plan_search(file, file.fit.is_near_signals || file.fit.goes_on_sharply, job);
+    first->iterations = settings.iterations;
+    first->smoothings = settings.smoothings;
+    first->fields_first = settings.fields_first;
+    first->recovery = settings.recovery;
+    settings.iterations =
+        std::min(settings.iterations + first->earlier.iterations, limits::iterations);
+  }
+  plan_search(file, file.fit.is_near_signals, job);
 }
 
 }  // namespace
@@ -145,19 +172,14 @@ void require_level_of_durations(const JobFile& file, const Job& job) {
 void settle_fit(const JobFile& file, const std::list<BeatCutter>& beats, Job& job, Notes& notes) {
   fit::Settings& settings = job.fit;
   settings.grain = blur(beats, job.problem.grid);
-  settings.smoothings = smoothings_of(file, job);
   settle_clocks(file, beats, job);
-  settings.recovery = plan_recovery(job);
-  if (file.fit.quadratic && !settings.weight) return settle_fixed_weights(beats, job, notes);
-  settings.timed_beats = static_cast<int>(
-      std::ranges::count_if(beats, [](const BeatCutter& beat) { return beat.times().count > 0; }));
-  settings.staged = true;
-  // To smoothed signals, a lone site's late start looks like slow tissue, and would make up for a
-  // wrong guess. Where a beat has several sites, it is the fields that would make up for the
-  // starts.
-  settings.fields_first =
-      settings.timed_beats == 0 && !settings.smoothings.empty() &&
-      std::ranges::all_of(file.beats, [](const BeatSpec& beat) { return beat.stimuli.size() < 2; });
+  settings.staged = !file.fit.quadratic || settings.weight.has_value();
+  if (settings.staged) {
+    settings.timed_beats = static_cast<int>(std::ranges::count_if(
+        beats, [](const BeatCutter& beat) { return beat.times().count > 0; }));
+  }
+  plan_searches(file, job);
+  if (!settings.staged) return settle_fixed_weights(beats, job, notes);
   const bool traced = std::ranges::any_of(job.problem.beats, [](const model::Beat& beat) {
     return beat.of_traces() == model::Observation::traces || beat.has_recorded_signals() ||
            beat.has_recorded_repolarisation();

@@ -103,6 +103,47 @@ ParameterCutter::ParameterCutter(const JobFile& file, ArrayShelf& shelf, Job& jo
       continued_.try_emplace(info.name, Field(earlier->second, shelf, problem.grid), &info,
                              unknown);
   }
+  open_own_guesses(shelf);
+}
+
+/// The earlier fit replaces them, so a job need not have brought them along to another grid.
+void ParameterCutter::open_own_guesses(ArrayShelf& shelf) {
+  for (const auto& [name, spec] : file_.fit.own_guesses) {
+    try {
+      own_.try_emplace(name, spec, shelf, job_.problem.grid, name == fit::fibres_name ? 3 : 1);
+    } catch (const Failure& failure) {
+      if (failure.kind() != FailureKind::bad_input) throw;
+      on_own_guesses_.push_back(fmt::format(
+          "{}. So the fit's trials begin at the earlier fit's {}, and may miss its faults",
+          failure.what(), name));
+    }
+  }
+}
+
+/// A cell for which the job's own guess has no value takes the earlier fit's.
+void ParameterCutter::cut_own_guesses(const Block& block, const Fields& padded) const {
+  const Cells& cells = block.cells;
+  Fields own;
+  for (const auto& [name, field] : own_) {
+    Values values = field.read(cells, cells.padded());
+    borrow_at_walls(field, cells, cells.padded(), file_.wall_reach, values);
+    const bool is_fibre = name == fit::fibres_name;
+    for (const std::string& part : is_fibre ? fibre_names : std::vector{name})
+      own[part] = padded.at(part);
+    for (std::size_t i = 0; i < cells.padded_count(); ++i) {
+      if (!is_fibre) {
+        if (std::isfinite(values[i])) own[name][i] = values[i];
+      } else if (const auto fibre =
+                     unit_fibre({values[3 * i], values[3 * i + 1], values[3 * i + 2]})) {
+        for (int axis = 0; axis < 3; ++axis) own[fibre_names[axis]][i] = (*fibre)[axis];
+      }
+    }
+  }
+  for (auto& [name, values] : own) {
+    const auto [lower, upper] = mover_of(name, job_.fit)->bounds;
+    for (double& value : values) value = std::clamp(value, lower, upper);
+    block.emit(fit::own_name(fit::guess_name(name)), Bytes::adopt(cells.unpad(values)));
+  }
 }
 
 Values ParameterCutter::read(Source& source, const Cells& cells) const {
@@ -255,6 +296,12 @@ Fields ParameterCutter::cut(const Block& block) {
     const Values& values = padded[name] = read_guess(source, block.cells);
     block.emit(source.input(name), Bytes::adopt(block.cells.unpad(values)));
   }
+  cut_own_guesses(block, padded);
+  const auto emit_first_scale = [&](const std::string& name) {
+    Values first = block.cells.unpad(padded.at("sigma_l"));
+    for (double& value : first) value *= first_scale_.value_or(1);
+    block.emit(name, Bytes::adopt(std::move(first)));
+  };
   if (const auto along = continued_.find("sigma_l"); along != continued_.end()) {
     Source& source = along->second;
     const Values earlier = block.cells.unpad(read_scalar(source, block.cells));
@@ -265,11 +312,10 @@ Fields ParameterCutter::cut(const Block& block) {
     }
     source.clamped.add(clamped);
     block.emit(fit::continued_name, Bytes::adopt(Values(earlier)));
+    if (job_.fit.continuation) emit_first_scale(fit::own_name(fit::continued_name));
   } else if (const fit::Unknown* mover = mover_of("sigma_l", job_.fit);
              (first_scale_ || job_.fit.sampling) && mover != nullptr && mover->is_factor()) {
-    Values first = block.cells.unpad(padded.at("sigma_l"));
-    for (double& value : first) value *= first_scale_.value_or(1);
-    block.emit(fit::continued_name, Bytes::adopt(std::move(first)));
+    emit_first_scale(fit::continued_name);
   }
   return padded;
 }
@@ -395,7 +441,7 @@ void ParameterCutter::check_claims() {
 }
 
 Notes ParameterCutter::notes() const {
-  Notes notes;
+  Notes notes = on_own_guesses_;
   for (const auto& [name, source] : continued_) {
     if (source.clamped.total().count == 0) continue;
     notes.push_back(fmt::format(

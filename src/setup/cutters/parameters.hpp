@@ -71,6 +71,9 @@ class ParameterCutter {
   /// The same as read_scalar(), but for a "scale" that goes on from an earlier fit.
   Values read_guess(Source& source, const Cells& cells) const;
   void cut_fibres(Source& source, const Block& block, Fields& padded) const;
+  void open_own_guesses(ArrayShelf& shelf);
+  /// `padded` has the fields of the fit that this one continues.
+  void cut_own_guesses(const Block& block, const Fields& padded) const;
   bool skews_samples() const;
   bool may_turn_fibres() const;
   Fields at_corner(unsigned corner, Fields guess) const;
@@ -82,6 +85,8 @@ class ParameterCutter {
   std::optional<double> first_scale_;
   std::list<Source> sources_;
   std::map<std::string, Source> continued_;  ///< Of FitSpec::continued.
+  std::map<std::string, Field> own_;         ///< Of FitSpec::own_guesses.
+  Notes on_own_guesses_;
   /// At each corner of a fit's bounds, where bit u puts unknown u at its lower one.
   std::vector<model::StepLimit> stable_;
   std::mutex stable_mutex_;

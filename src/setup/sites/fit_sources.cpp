@@ -150,6 +150,11 @@ bool add_ranges(const JobFile& file, std::size_t number, const Spread& times, Jo
     for (const fit::SourceRange& range :
          ranges_of(job.problem, beat, source, spec.fence, times, earlier))
       job.fit.sources.push_back(spec.held ? held_at(range.first) : range);
+    if (job.fit.continuation) {
+      for (const fit::SourceRange& range :
+           ranges_of(job.problem, beat, source, spec.fence, times, spec.held ? earlier : nullptr))
+        job.fit.continuation->own_sources.push_back(spec.held ? held_at(range.first) : range);
+    }
     if (spec.held) continued.insert({number, i});
     if (earlier == nullptr) continue;
     continued.insert({number, i});
@@ -181,6 +186,16 @@ fit::InsideStart inside_start(const JobFile& file, std::size_t number, const Spr
     next += model::source_numbers;
   }
   return start;
+}
+
+/// The same start in the job's own first guess.
+fit::InsideStart own_inside_start(const JobFile& file, std::size_t number, const Spread& times,
+                                  Job job) {
+  JobFile own = file;
+  own.fit.continued_sources.clear();
+  job.fit = afresh(job.fit);
+  std::set<SourcePlace> none;
+  return inside_start(own, number, times, job, none);
 }
 
 void note_sites_left(const JobFile& file, const std::set<SourcePlace>& continued, Notes& notes) {
@@ -232,6 +247,10 @@ std::set<SourcePlace> settle_sources(const JobFile& file, const std::list<BeatCu
     if (!file.beats[number].inside.empty()) {
       job.fit.inside.push_back(inside_start(file, number, cutter.times(), job, continued));
       job.fit.inside.back().goes_first = !still_enters;
+      if (job.fit.continuation) {
+        job.fit.continuation->own_inside.push_back(
+            own_inside_start(file, number, cutter.times(), job));
+      }
     }
     ++number;
   }

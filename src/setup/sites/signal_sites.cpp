@@ -91,7 +91,9 @@ void SignalSites::place(std::size_t number, BeatCutter& cutter, const ForEachBlo
   const Grid& grid = job_.problem.grid;
   if (std::ranges::count(grid.periodic, true) > 0)
     bad_input("{}: signals can't place sites on a periodic grid; give it stimuli", beat.key);
-  const bool searches = finds && !take_sites_found_earlier(file_, number, shelf_, job_.problem);
+  const bool goes_on = finds && take_sites_found_earlier(file_, number, shelf_, job_.problem);
+  // Samples need the rivals, and the same search finds the same ones again.
+  const bool searches = finds && (!goes_on || job_.fit.sampling);
   if (file_.purpose != Purpose::misfit) {
     model::Waves recording = cutter.fitted_signals(file_.time);
     const std::vector<int> leads = keep_some_leads(recording);
@@ -107,9 +109,10 @@ void SignalSites::place(std::size_t number, BeatCutter& cutter, const ForEachBlo
     if (regions_[number].points.empty())
       bad_input("{} is set at no simulated cell, so no site could lie in it",
                 region.value().name());
-    if (searches) find(number, heart, recording, notes);
+    if (searches) find(number, heart, recording, goes_on, notes);
   }
   if (!finds) return;
+  file_.fit.is_near_signals = file_.beats.size() == 1;
   // The starts are free, and the speed will have no trust. So no other search would decide
   // anything.
   beat.signal_offset_given = beat.signal_filter_given = true;
@@ -117,7 +120,7 @@ void SignalSites::place(std::size_t number, BeatCutter& cutter, const ForEachBlo
 }
 
 void SignalSites::find(std::size_t number, const CoarseHeart& heart, const model::Waves& recording,
-                       Notes& notes) {
+                       bool has_sites, Notes& notes) {
   BeatSpec& beat = file_.beats[number];
   model::Term& term = beat.signal_term;
   const TypicalTissue tissue(job_, heart.sample);
@@ -159,18 +162,19 @@ void SignalSites::find(std::size_t number, const CoarseHeart& heart, const model
 
   const Explanation& taken = found.front();
   const double zero =
-      has_clock ? term.offset
-                : std::floor(taken.sites.front().time + head_start - room_before_sites * longest);
+      has_clock || (has_sites && term.offset_rule == model::Term::Offset::given)
+          ? term.offset
+          : std::floor(taken.sites.front().time + head_start - room_before_sites * longest);
   if (term.offset_rule == model::Term::Offset::given) term.offset = zero;
   for (Explanation& each : found) {
     each.sites = without_piles(each.sites, radius, beat.sites.has_value());
     for (TimedPoint& site : each.sites) site.time = std::max(site.time + head_start - zero, 0.0);
     if (&each != &taken) rivals_[number].push_back(each.sites);
   }
+  speeds_.push_back(std::clamp(taken.speed, slowest, quickest));
+  if (has_sites) return;
   for (const TimedPoint& site : taken.sites)
     beat.stimuli.push_back(found_source(file_, beat, grid, site, radius, amplitude));
-  speeds_.push_back(std::clamp(taken.speed, slowest, quickest));
-  file_.fit.is_near_signals = file_.fit.is_near_signals || file_.beats.size() == 1;
 
   std::string note = fmt::format(
       "{}: on travel times, {} site{} at {:.2f} times the given speed left about {:.0f}% of the "

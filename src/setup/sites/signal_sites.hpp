@@ -26,8 +26,9 @@ class SignalSites {
   void settle(Job& job) const;
 
  private:
+  /// A beat that `has_sites` from an earlier fit gets only their rivals.
   void find(std::size_t number, const CoarseHeart& heart, const model::Waves& recording,
-            Notes& notes);
+            bool has_sites, Notes& notes);
 
   JobFile& file_;
   ArrayShelf& shelf_;

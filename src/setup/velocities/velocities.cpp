@@ -173,6 +173,8 @@ Tuning tune_conductivities(JobFile& file, ArrayShelf& shelf, const model::Proble
     const FieldSpec& spec = given.parameters.at(name);
     file.parameters[name] = tuned(spec, way, tuner);
     pair.fields[way] = tuned(first_guess(given, spec), way, tuner);
+    if (const auto own = file.fit.own_guesses.find(name); own != file.fit.own_guesses.end())
+      own->second = tuned(own->second, way, tuner);
   }
   for (const int way : {0, 1}) {
     const std::string& name = conductivity_names[way];
