@@ -102,19 +102,12 @@ struct Predictions {
   explicit Predictions(Eigen::Index count)
       : means(count, 4), variances(Eigen::MatrixX2d::Zero(count, 2)) {}
 
-  /// `shares` has a row for each place.
-  Vector blend(const Eigen::MatrixX4d& shares) const {
-    return means.cwiseProduct(shares).rowwise().sum();
-  }
-
   /// Of a blend: its members' own, and their disagreement.
-  Vector variances_with(const Eigen::MatrixX4d& shares) const {
-    const Eigen::ArrayXd physics = shares.col(plain) + shares.col(detailed);
-    const Vector middle = blend(shares);  // Within the next line, Eigen would redo it for each row.
-    const Vector apart =
-        (means.colwise() - middle).cwiseAbs2().cwiseProduct(shares).rowwise().sum();
-    return apart.array() + variances.col(0).array() * physics +
-           variances.col(1).array() * (1 - physics);
+  Vector variances_with(const Eigen::Vector4d& shares) const {
+    const double physics = shares[plain] + shares[detailed];
+    const Vector blend = means * shares;  // Within the next line, Eigen would redo it for each row.
+    return variances * Eigen::Vector2d(physics, 1 - physics) +
+           (means.colwise() - blend).cwiseAbs2() * shares;
   }
 };
 
@@ -158,21 +151,23 @@ class Mapper {
     const bool interpolates = 1 - best[plain] >= effort_.least_share;
     if (!interpolates) best = {1, 0, 0};
     const Eigen::Vector3d without = shares_for(errors, {0, 0.5, 0.5});
-    const Eigen::MatrixX4d shares = shares_of_nodes(best, std::ranges::max(tested));
+    const Eigen::Vector4d shares(best[plain] * (1 - share_of_detail), best[interpolator],
+                                 best[spline], best[plain] * share_of_detail);
     const Predictions nodes =
         predict_nodes(std::span(all_members).first(interpolates || !held_out.empty() ? 3 : 1));
-    const Vector corrections = corrections_of(nodes.blend(shares));
-    const Vector widths = half_widths(nodes.variances_with(shares));
+    Vector means = nodes.means * shares;
+    Vector variances = nodes.variances_with(shares);
+    if (interpolates) fade(nodes, kept_shares(std::ranges::max(tested)), means, variances);
+    const Vector corrections = corrections_of(std::move(means));
+    const Vector widths = half_widths(variances);
     PredictedMap map{{corrections.begin(), corrections.end()}, {widths.begin(), widths.end()}};
-    map.scores = {
-        .physics = best[plain],
-        .points = cloud_.size(),
-        .taken_back =
-            static_cast<int>(std::ranges::count(points_, true, &RecordedPoint::set_aside)),
-        .cross_validated = errors_of(
-            time_.size * errors * best, time_.size * errors * without,
-            half_widths(left_out.variances_with(
-                Eigen::RowVector4d(best[0], best[1], best[2], 0).replicate(errors.rows(), 1))))};
+    map.scores = {.physics = best[plain],
+                  .points = cloud_.size(),
+                  .taken_back = static_cast<int>(
+                      std::ranges::count(points_, true, &RecordedPoint::set_aside)),
+                  .cross_validated = errors_of(
+                      time_.size * errors * best, time_.size * errors * without,
+                      half_widths(left_out.variances_with({best[0], best[1], best[2], 0})))};
     if (held_out.empty()) return map;
     const Vector interpolated = corrections_of(nodes.means.leftCols<3>() * without);
     Eigen::MatrixX3d found(held_out.size(), 3);
@@ -290,12 +285,11 @@ class Mapper {
   /// The interpolators have earned their shares only as far from the points as they were `tested`.
   /// Further off they know only the mean time, so their shares fade. They also do where the way
   /// through the tissue is a detour, since the points that seem near lie in another wall.
-  Eigen::MatrixX4d shares_of_nodes(const Eigen::Vector3d& best, double tested) const {
+  Eigen::ArrayXd kept_shares(double tested) const {
     constexpr double detour = 1.15;  // Steps between neighbours are up to that much longer.
     const double slack = lattice_.spacing();
     const std::vector<double> distances =
-        best[plain] < 1 ? lattice_.distances_from(places_of(points_), 2 * (tested + slack))
-                        : std::vector<double>(lattice_.size(), INFINITY);
+        lattice_.distances_from(places_of(points_), 2 * (tested + slack));
     const auto kept_at = [&](const Point& place, double distance) {
       if (distance <= slack || !std::isfinite(distance)) return distance <= slack ? 1.0 : 0.0;
       const double straight = cloud_.gap(place, cloud_.nearest(place, 1)[0]);
@@ -303,14 +297,20 @@ class Mapper {
           std::max(distance / (tested + slack), (distance - detour * straight) / slack);
       return std::clamp(2 - excess, 0.0, 1.0);
     };
-    Eigen::MatrixX4d shares(lattice_.size(), 4);
-    for (int node = 0; node < lattice_.size(); ++node) {
-      const double kept = kept_at(lattice_.position(node), distances[node]);
-      const double physics = 1 - kept * (1 - best[plain]);
-      shares.row(node) << physics * (1 - share_of_detail), kept * best[interpolator],
-          kept * best[spline], physics * share_of_detail;
-    }
-    return shares;
+    Eigen::ArrayXd kept(lattice_.size());
+    for (int node = 0; node < lattice_.size(); ++node)
+      kept[node] = kept_at(lattice_.position(node), distances[node]);
+    return kept;
+  }
+
+  /// Mixes so much of each node's blend with the physics alone.
+  static void fade(const Predictions& nodes, const Eigen::ArrayXd& kept, Vector& means,
+                   Vector& variances) {
+    const Eigen::Vector4d physics(1 - share_of_detail, 0, 0, share_of_detail);
+    const Eigen::ArrayXd alone = nodes.means * physics;
+    variances = kept * variances.array() + (1 - kept) * (nodes.variances_with(physics).array() +
+                                                         kept * (means.array() - alone).square());
+    means = kept * means.array() + (1 - kept) * alone;
   }
 
   /// Predicts the first points, each without those that are nearer than one of the map's gaps.
