@@ -184,6 +184,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [A window is fitted, where few points lie at the edge](window-trial.md)
 - [One beat can't rule an anisotropy out](anisotropy-standing.md)
 - [Judging a fit by patch](patches.md)
+- [Continued fits and trials that do not end](continued-fits-and-trials.md)
 
 ## Files, the command and Python
 
