@@ -26,9 +26,22 @@ double least_misfit(const model::Beat& beat, const BeatSums& sums) {
 
 // A wildly wrong annotation drags the offset along until it is set aside.
 Routine Screener::run(sweep::Totals& measured, std::vector<Screened>& screened) const {
-  double largest_shift = 0;
-  co_await run_once(measured, screened, largest_shift);
-  if (largest_shift > far_shift) co_await run_once(measured, screened, largest_shift);
+  const auto best_of = [&](int team) {
+    const model::Beat& beat = problem.beats[batch.first + batch.follows(team)];
+    return final_alignment(beat, sums_of(measured, team), leeway);
+  };
+  std::vector<model::Alignment> alignments;
+  for (int team = 0; team < stages.teams(); ++team) alignments.push_back(best_of(team));
+  co_await run_once(measured, screened, alignments);
+  // The other beats keep their alignments, so their bits don't depend on which beats run together.
+  bool has_moved = false;
+  for (int team = 0; team < batch.beats; ++team) {
+    const double offset = final_offset(problem.beats[batch.first + team], sums_of(measured, team));
+    if (!(std::abs(offset - alignments[team].offset) > far_shift)) continue;
+    alignments[team] = best_of(team);
+    has_moved = true;
+  }
+  if (has_moved) co_await run_once(measured, screened, alignments);
 }
 
 Routine Screener::seek_company(std::vector<model::Alignment> alignments,
@@ -60,14 +73,11 @@ Routine Screener::seek_company(std::vector<model::Alignment> alignments,
 }
 
 Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& screened,
-                           double& largest_shift) const {
+                           const std::vector<model::Alignment>& alignments) const {
   const auto beat_of = [&](int team) { return batch.first + batch.follows(team); };
-  std::vector<model::Alignment> alignments;
   TeamOps ops;
   for (int team = 0; team < stages.teams(); ++team) {
-    const model::Beat& beat = problem.beats[beat_of(team)];
-    const model::Alignment best = final_alignment(beat, sums_of(measured, team), leeway);
-    alignments.push_back(best);
+    const model::Alignment& best = alignments[team];
     ops.push_back({sweep::SetAside{left_out.set_aside[beat_of(team)]}, sweep::Measure{best},
                    sweep::Screen{best}});
   }
@@ -95,7 +105,6 @@ Routine Screener::run_once(sweep::Totals& measured, std::vector<Screened>& scree
     const model::Beat& beat = problem.beats[beat_of(team)];
     const double offset = final_offset(beat, sums_of(measured, team));
     const double shift = offset - alignments[team].offset;
-    largest_shift = std::max(largest_shift, std::abs(shift));
     screened[team].misfit_as_before.reset();
     screened[team].sites = fit::site_fronts(problem, beat_of(team), before.maxima);
     screened[team].findings.emplace(

@@ -35,9 +35,8 @@ struct Screener {
  private:
   /// Asks the blocks for the points near the strays of `found`, ever further from them.
   Routine seek_company(std::vector<model::Alignment> alignments, sweep::Totals& found) const;
-  /// Raises `largest_shift` to the most by which setting points aside has moved an offset.
   Routine run_once(sweep::Totals& measured, std::vector<Screened>& screened,
-                   double& largest_shift) const;
+                   const std::vector<model::Alignment>& alignments) const;
 };
 
 }  // namespace adhex::driver
