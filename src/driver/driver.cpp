@@ -349,7 +349,15 @@ bool Driver::can_save() const {
 std::optional<Departure::Places> Driver::places() const {
   const auto first = work_->saves.first_save();
   if (!first || report_.stage != order_.stage_number) return std::nullopt;
-  return {{*first + report_.slowest_tick, *first + report_.fastest_tick, order_.save_plan.next}};
+  const sweep::SavePlan& plan = order_.save_plan;
+  Departure::Places places{*first + report_.slowest_tick, *first + report_.fastest_tick, plan.next};
+  if (!departure_.is_ordered() || !work_->fixed.drifts()) return places;
+  const int rounds = assignment_.job.problem.rounds();
+  for (int tick = report_.slowest_tick + departure_.margin();
+       tick < report_.fastest_tick && places.passed == 0; ++tick) {
+    if (plan.wants(std::min(tick, 2 * rounds - tick), *first + tick)) places.passed = *first + tick;
+  }
+  return places;
 }
 
 bool Driver::saves_steps() const {
@@ -369,8 +377,10 @@ void Driver::fix_saves(const Stage& stage) {
   const bool sleeps = assignment_.job.problem.sleeps && !has_pass(stage, &sweep::Forward::dense);
   const auto ticks =
       work_->fixed.begin_beat(now, report_, saves.schedule(), saves.reverses(), sleeps);
-  const bool for_archive = work_->fixed.for_archive_alone() && has_room_for_steps();
-  if ((saves_steps() || for_archive) && plan.every == 0) {
+  // Even on one machine: once an island has run ahead, no save could be ordered for a turn.
+  const bool may_be_needed =
+      work_->fixed.for_archive_alone() || (work_->plan.can_save() && work_->fixed.has_islands());
+  if ((saves_steps() || (may_be_needed && has_room_for_steps())) && plan.every == 0) {
     for (const int tick : ticks) plan.owed.push_back(last_fixed_save_ = *first_save + tick);
   }
   const int rounds = assignment_.job.problem.rounds();
@@ -601,7 +611,10 @@ void Driver::allow_steps() {
 }
 
 void Driver::start_saving() {
-  if (!departure_.is_ordered()) yield("a second machine has joined, so it can save", std::nullopt);
+  const std::string cause = "a second machine has joined, so it can save";
+  if (departure_.is_ordered()) return;
+  if (!loaded_) return yield(cause, Duration());
+  if (can_save()) departure_.suggest(cause, host_.now());
 }
 
 Effort Driver::earlier_effort() const {

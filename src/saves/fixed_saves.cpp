@@ -49,6 +49,7 @@ void FixedSaves::link(const std::vector<std::pair<BlockId, BlockId>>& links) {
   std::uint64_t largest = 0;
   for (const model::BlockInfo& block : assignment_.job.problem.blocks)
     largest = std::max(largest, cells[part_of(block.id)] += block.cells);
+  has_islands_ = cells.size() > 1;
   adrift_ = static_cast<double>(plan_.cells() - largest) / static_cast<double>(plan_.cells());
 }
 

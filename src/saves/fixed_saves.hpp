@@ -24,6 +24,9 @@ class FixedSaves {
 
   /// Takes the pairs of blocks that exchange ghosts.
   void link(const std::vector<std::pair<BlockId, BlockId>>& links);
+  bool drifts() const { return adrift_ > 0; }
+  /// Whether the blocks of one team do.
+  bool has_islands() const { return has_islands_; }
 
   /// On one machine, steps are saved only for an archive, and where the pacer can order one
   /// at any time, only this often.
@@ -44,6 +47,7 @@ class FixedSaves {
   const CheckpointPlan& plan_;
   std::optional<Duration> for_archive_alone_;
   double adrift_ = 0;  ///< The share of the cells that are not linked to the largest part.
+  bool has_islands_ = false;
   struct Pace {
     double seconds_per_cell_step = 0;
     bool measured = false;

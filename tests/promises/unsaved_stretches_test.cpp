@@ -539,6 +539,46 @@ TEST(UnsavedStretches, ASecondMachineCostsAJobWithAnIslandNoWork) {
   }
 }
 
+TEST(UnsavedStretches, ItStillGivesWayToAnotherJob) {
+  const Outcome calm = outcome_of(with_an_island());
+  Rig rig(cut(with_an_island()), 4);
+  start_alone(rig, calm);
+  rig.start_saving();
+  rig.yield("it gave up memory");
+  rig.run();
+  expect_same(rig, calm);
+  EXPECT_EQ(rig.troubles.at(0).cause, "it gave up memory");
+}
+
+TEST(UnsavedStretches, AnIslandThatHasRunAheadRepeatsOnlyItsOwnLead) {
+  for (const int every : {0, 8, 200}) {
+    for (const Phase phase : {Phase::forward, Phase::reverse}) {
+      for (const bool alone : {false, true}) {
+        SCOPED_TRACE(fmt::format("every {}, phase {}, alone {}", every, int(phase), alone));
+        Scene scene = with_an_island();
+        if (every > 0) scene.resources.save_every = every;
+        const Outcome calm = outcome_of(scene);
+        Rig rig(cut(scene), 4);
+        slow_down(rig, 3, 300 / calm.seconds);
+        rig.single_machine = alone;
+        rig.writing_takes = 200ms;
+        rig.assign({0, 1, 2, 3});
+        rig.run([&] {
+          const Position at = rig.standing().position;
+          return at.phase == phase && at.step > 500 && at.step < 700;
+        });
+        rig.yield("it gave its turn");
+        rig.run();
+        expect_same(rig, calm);
+        ASSERT_EQ(rig.troubles.size(), 1U);
+        const Recovery& move = rig.outcome->recoveries.at(0);
+        EXPECT_EQ(move.saved.phase, move.position.phase);
+        EXPECT_EQ(move.saved.step, move.position.step);
+      }
+    }
+  }
+}
+
 TEST(UnsavedStretches, ItStillGivesWayIfItMust) {
   const Outcome calm = outcome_of(with_an_island());
   Rig rig(cut(with_an_island()), 4);
