@@ -11,7 +11,7 @@ An order has a deadline only if something forces it: a notice, parking, a node t
 - After three failed halts the driver calls the move off, and says for a minute that it can't save. The leader then asks another job.
 - A first try said that a fit can't save whenever it had skipped a save for lack of room. That changes several times in an iteration, so such a fit never moved. It now counts as able until its first search is over.
 
-Not built: halting only the largest part of unconnected tissue. That would move such jobs sooner, and would repeat the other parts' lead.
+At first, parts that drift apart also halted only ahead of the fastest, so as to repeat nothing. That kept drains and turns waiting for a whole beat ([rota-1](bugs/rota-1.md)). The slower parts now halt at a save that the fastest has passed. Ending at any record, as 0.6.0 did, would lose the slowest part's steps too, and those are the ones that take time.
 
 ## Saves that find no room
 The first try freed checkpoints at the first failed save. Two fault tests showed the mistake: where other files fill the disks for a moment, that costs recomputation and gains nothing. It now takes failures for 4 s, on disks whose room is taken by pieces.

@@ -8,4 +8,4 @@
 
 **Test.** `Departures.ASaveThatWasUnderWayDoesNotEndTheEpoch` and its neighbours, and the simulator's `--tight`.
 
-**Cost.** A move may wait for one more save. Where unconnected tissue has run ahead to the end of its beat, it waits for the next beat.
+**Cost.** A move may wait for one more save. For unconnected tissue, see [rota-1](rota-1.md).
