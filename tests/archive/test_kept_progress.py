@@ -7,7 +7,7 @@ import time
 
 import pytest
 from archives import ArchivedRun, kill_all
-from harness import finish, read_result, start, write_job
+from harness import finish, read_result, start, write_job, write_long_fit
 
 
 class PlainRun(ArchivedRun):
@@ -91,6 +91,16 @@ def test_an_interrupt_still_writes_the_last_iteration(fit, tmp_path):
 def end_in_order(process, number=signal.SIGTERM):
     process.send_signal(number)
     assert "what the job had finished is written" in finish(process, 1).stderr
+
+
+def test_a_reboot_writes_a_result_that_is_unfinished(tmp_path):
+    """Its fit is too long to end first on any machine."""
+    run = PlainRun(write_long_fit(tmp_path / "fit", 5000), tmp_path)
+    end_in_order(run.start_keeping())
+    stopgap = read_result(run.out)
+    assert 1 < len(stopgap["history"]) < 5000
+    assert stopgap["verdict"].startswith("Stopped on request")
+    assert run.files()
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
