@@ -4,7 +4,7 @@
 
 **Cause.** A halt was sought only beyond the fastest block, and without a halt no record ended the epoch.
 
-**Fix.** If no halt ahead of all blocks is found in 3 s, or reached in 30 s, the slower parts halt at the next save that the fastest has passed. On one machine there was no such save, so unconnected tissue now has its fixed saves there too. The move for a second machine, which nobody waits for, still gives up no lead.
+**Fix.** If no halt ahead of all blocks is found in 3 s, or reached in 10 s, the slower parts halt at the next save that the fastest has passed. On one machine there was no such save, so unconnected tissue now has its fixed saves there too. The move for a second machine, which nobody waits for, still gives up no lead. A first try waited 30 s for the slower parts, and the short job of rota-2 then waited 33 s.
 
 **Test.** `UnsavedStretches.AnIslandThatHasRunAheadRepeatsOnlyItsOwnLead`, and `ItStillGivesWayToAnotherJob`, which the fix of units-7 had replaced and which is back unchanged.
 

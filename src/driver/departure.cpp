@@ -9,7 +9,7 @@ namespace {
 constexpr Duration longest_packing = std::chrono::seconds(2);
 /// A part keeps its lead if a halt ahead of it is found so soon, and is reached by all so soon.
 constexpr Duration longest_search = std::chrono::seconds(3);
-constexpr Duration longest_catching_up = std::chrono::seconds(30);
+constexpr Duration longest_catching_up = std::chrono::seconds(10);
 constexpr int greatest_margin = 1 << 16;
 constexpr int most_failures = 3;
 constexpr Duration rest_after_failures = std::chrono::minutes(1);
