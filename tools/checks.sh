@@ -107,7 +107,8 @@ check_thread() {
   run_ctest build-thread -R '^(setup|os|etcd|client)\.' -E "^etcd\\.($on_a_model)"
   run_small_job build-thread
   # That job's blocks are too small for threads to share.
-  ADHEX_PROGRAM=build-thread/bin/adhex pytest -n "$python_jobs" -k several_tiles tests/models
+  ADHEX_PROGRAM=build-thread/bin/adhex pytest -n "$python_jobs" -k several_tiles tests/models \
+    --ignore-glob="*cellml*"  # Those import the package, which only `release` builds.
   wait "$banded"
   wait "$fit"
 }

@@ -9,3 +9,5 @@
 **Test.** `FewBlocks.GetTheMachinesWhoseMemoryTheyNeedHoweverManyThreadsOneHas`.
 
 The planner also left machines unused that added only memory. Where the unit needs them, it now weighs a plan on all of them too.
+
+**The case** had nodes with 1.12 times the least memory, and demanded that the first job recompute once. Since [the band is wider](../measured-band.md), no job does so there. It now has 1.5 times, and still fails on 0.6.0.

@@ -25,3 +25,9 @@ def test_each_open_bug_has_a_case() -> None:
 def test_the_kinds_name_cases() -> None:
     kinds = table("kinds")
     assert {*kinds["quick"], *kinds["racy"]} <= set(all_cases())
+
+
+def test_the_readme_has_a_line_for_each_known_issue() -> None:
+    readme = (ROOT / "README.md").read_text()
+    titles = re.findall(r"(?m)^### (.*)$", (ROOT / "docs/known-issues.md").read_text())
+    assert [title for title in titles if title not in readme] == []
