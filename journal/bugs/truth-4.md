@@ -6,7 +6,7 @@
 
 **Cause.** A front that enters paces all tissue along its edge, and a sphere all tissue within its radius. The loss objects only where there are points.
 
-**Fix.** `setup/sites/fence` cuts the tissue round the site's first place, and along each open edge, into connected pieces. A piece that the site does not pace as it is, and that has no recorded point, is fenced off by the bounds of the site's centre and radius.
+**Fix.** `setup/sites/fence` cuts the tissue round the site's first place, and along each open edge, into connected pieces. A piece that the site does not pace as it is, and that has no [early](fronts-6.md) recorded point, is fenced off by the bounds of the site's centre and radius.
 
 A mask of allowed cells for each source would let the site leave all the same. But a job that takes the result's `sources` as its stimuli would have no such mask, and would pace the other wall. With bounds the site never gets there.
 

@@ -14,6 +14,16 @@ const std::string cure_without_map =
     "If its center was only a guess, give it the fitted one and fit again. If that center is "
     "right, check the positions of the electrodes.";
 
+/// In a fenced site's radii, how far the tissue may have been bent to make up for its place.
+constexpr double bent_round_fence = 4;
+
+/// Whether a coordinate is that near a bound which is not the grid's own.
+bool is_on_fence(double place, const SourceRange& range, double lo, double hi, double near) {
+  return range.bounds[0] < range.bounds[1] && std::ranges::any_of(range.bounds, [&](double bound) {
+           return bound > lo + near && bound < hi - near && std::abs(place - bound) <= near;
+         });
+}
+
 class Site {
  public:
   Site(const model::Stimulus& source, const model::Smooth& smooth, std::span<const double> numbers)
@@ -90,6 +100,40 @@ std::string moved_sites(const model::Problem& problem, std::span<const double> s
   if (count == 0) return {};
   return fmt::format("{}{}. So nothing has any trust. {}", first,
                      count > 1 ? fmt::format("; likewise {} more", count - 1) : "", cure);
+}
+
+std::vector<FencedSite> fenced_sites(const model::Problem& problem,
+                                     std::span<const SourceRange> ranges,
+                                     std::span<const double> sources) {
+  std::vector<FencedSite> fenced;
+  const Grid& grid = problem.grid;
+  const Point last = grid.position(grid.shape - Index{1, 1, 1});
+  for (int beat = 0; beat < std::ssize(problem.beats) && !sources.empty(); ++beat) {
+    const std::vector<model::Stimulus>& stimuli = problem.beats[beat].stimuli;
+    for (std::size_t number = 0; number < stimuli.size(); ++number) {
+      model::Stimulus site = stimuli[number];
+      if (!site.smooth) continue;
+      const double edge = site.smooth->edge;
+      const bool is_stopped = std::ranges::any_of(Index{0, 1, 2}, [&](int axis) {
+        return is_on_fence(sources[axis], ranges[axis], grid.origin[axis], last[axis], edge / 20);
+      });
+      if (is_stopped && sources[model::source_start] != model::never) {
+        site.center = {sources[0], sources[1], sources[2]};
+        site.radius = bent_round_fence * std::max(sources[model::source_radius], edge);
+        site.smooth.reset();
+        fenced.push_back(
+            {beat, site,
+             fmt::format(
+                 "Stimulus {} of beat {} was stopped at ({:.3g}) mm, to keep it from tissue "
+                 "beyond a gap, so the tissue round it has no trust. Give it a better "
+                 "center, or pin it.",
+                 number, beat, fmt::join(site.center, ", "))});
+      }
+      sources = sources.subspan(model::source_numbers);
+      ranges = ranges.subspan(model::source_numbers);
+    }
+  }
+  return fenced;
 }
 
 std::vector<std::string> dropped_sites(const model::Problem& problem,

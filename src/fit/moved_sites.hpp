@@ -5,12 +5,24 @@
 #include <span>
 #include <string>
 
+#include "fit/settings.hpp"
 #include "model/problem.hpp"
 
 namespace adhex::fit {
 
 /// Sentences for the verdict, or nothing. `sources` are the fitted numbers.
 std::string moved_sites(const model::Problem& problem, std::span<const double> sources);
+
+/// A site that the search has left on a bound inside the grid, which keeps it from tissue beyond a
+/// gap. It may belong further on, and the tissue round it then makes up for that.
+struct FencedSite {
+  int beat = 0;
+  model::Stimulus surroundings;  ///< A sphere.
+  std::string remark;
+};
+std::vector<FencedSite> fenced_sites(const model::Problem& problem,
+                                     std::span<const SourceRange> ranges,
+                                     std::span<const double> sources);
 
 /// A remark on each that the fit has dropped.
 std::vector<std::string> dropped_sites(const model::Problem& problem,

@@ -280,3 +280,42 @@ def test_a_site_is_not_moved_to_pace_a_wall_that_has_no_points(true: Any, told: 
     job["grid"]["mask"] = save(near | (y > 20) | (x >= 40))
     result = run(job | {"time": {"duration": 90}})
     assert np.nanmin(result["times"][:20, 21:]) > np.nanmax(result["times"][:30, :20])
+
+
+def test_a_late_point_in_the_other_wall_does_not_let_a_site_pace_it() -> None:
+    x, y, _ = np.indices((48, 40, 1))
+    near = y < 20
+    job = sheet(beat=[{"stimulus": [pace((-2, 2.5, 0), speed=0.4)]}])
+    job["grid"]["mask"] = save(near)
+    times = activation(job) + np.random.default_rng(0).normal(0, 0.1, x.shape)
+    times[12, 36] = 1.8 * np.nanmax(times)
+    job = fit_to(times, {"stimulus": [pace((0.5, 2.5, 0))]}, iterations=25)
+    job["grid"]["mask"] = save(near | (y > 20) | (x >= 40))
+    result = run(job | {"time": {"duration": 90}})
+    assert np.nanmin(result["times"][:20, 21:]) > np.nanmax(result["times"][:30, :20])
+
+
+def fit_beside_a_gap(across: Array, true: Any, told: Any) -> Any:
+    """`across` counts cells from the gap, and is negative in the wall that has the points."""
+    job = sheet(beat=[{"stimulus": [pace(true)]}])
+    job["grid"]["mask"] = save(across < 0)
+    times = activation(job) + np.random.default_rng(0).normal(0, 0.1, across.shape)
+    job = fit_to(times, {"stimulus": [pace(told)]}, iterations=40)
+    job["grid"]["mask"] = save((across < 0) | (across > 2))
+    return run(job)
+
+
+@pytest.mark.parametrize("told", [(4, 4.15, 0), (7.1, 4.1, 0)], ids=["on cells", "between them"])
+def test_a_site_that_is_given_beside_a_gap_moves_along_it(told: Any) -> None:
+    result = fit_beside_a_gap(np.indices((48, 40, 1))[1] - 20, (5.5, 3.4, 0), told)
+    assert sources(result)[0]["center"][:2] == pytest.approx([5.5, 3.4], abs=0.15)
+    assert "was stopped" not in result["verdict"]
+
+
+def test_a_site_that_is_stopped_beside_a_gap_costs_the_trust_round_it() -> None:
+    x, y, _ = np.indices((48, 40, 1))
+    result = fit_beside_a_gap(x + y - 44, (5.6, 3.6, 0), (4.2, 5, 0))
+    assert "Stimulus 0 of beat 0 was stopped" in result["verdict"]
+    trust = np.load(result["folder"] / "trust.npy")
+    assert not trust[12:24, 12:24].any()
+    assert trust.any()

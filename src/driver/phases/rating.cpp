@@ -110,6 +110,7 @@ class Rating : public TrustPhase {
   Routine require_crossing_fronts(Ops& ops);
   Routine limit_trust_of_regions(fit::Phase phase, Ops& ops);
   void add_trust_only_if_activated(Ops& ops) const;
+  void doubt_fenced_sites(Ops& ops) const;
   /// Adds to the verdict, and returns whether anything may have trust.
   bool judge_sites_and_points() const;
 };
@@ -136,12 +137,26 @@ Routine Rating::run() {
     ops.emplace_back(fit::Combine{kept_name, {{-1, *disputed}}, 1});
     fitted_.add_trust_only_in(kept_name, ops);
   }
+  doubt_fenced_sites(ops);
   if (!judge_sites_and_points()) {
     ops.emplace_back(fit::Combine{kept_name});
     fitted_.add_trust_only_in(kept_name, ops);
   }
   co_await fit_.settle(Ops());
   begin_checks(fit_);
+}
+
+void Rating::doubt_fenced_sites(Ops& ops) const {
+  const fit::Settings started = fit_.started_settings(fitted_.start());
+  for (const fit::FencedSite& site :
+       fit::fenced_sites(fit_.problem, started.sources, fitted_.sources())) {
+    fitted_.ending.verdict.remark(Concern::moved_site, site.remark);
+    // The nearness is 1 only within the radius.
+    ops.insert(ops.end(), {sweep::MarkSite{site.beat, site.surroundings, kept_name},
+                           fit::Combine{kept_name, {{-1, kept_name}}, 1},
+                           fit::Map{fit::Map::positive, kept_name}});
+    fitted_.add_trust_only_in(kept_name, ops);
+  }
 }
 
 bool Rating::judge_sites_and_points() const {

@@ -8,6 +8,7 @@
 #include "setup/cutters/distances.hpp"
 #include "setup/cutters/fitted_points.hpp"
 #include "setup/doubts/islands.hpp"
+#include "setup/doubts/sketch.hpp"
 
 namespace adhex::setup {
 namespace {
@@ -20,6 +21,8 @@ constexpr double detour = 1.5;
 constexpr double depth_at_edges = 2;
 /// In cells from the centre, which bounds the time that a wide sphere on a fine grid takes.
 constexpr int widest_look = 96;
+/// A front may take so many times as long in one direction as in the faster ones.
+constexpr double slowest_direction = 2;
 
 /// The pieces into which a box's walls cut the tissue.
 class Pieces {
@@ -62,9 +65,35 @@ int cells_along(int axis, double length, const Grid& grid) {
   return static_cast<int>(std::min<double>(std::ceil(length / grid.spacing[axis]), widest_look));
 }
 
-/// Narrows it until the centre can't come within `reach` of a place, or no nearer than it is.
-void keep_off(const Point& place, const Point& center, double reach, Fence& fence) {
-  if (distance(place, fence.nearest_to(place)) >= reach) return;
+/// Those that a front could have reached straight from the source. A later point is no sign that
+/// the source paces its piece, and the loss misses a few cells there that start no front.
+std::vector<TimedPoint> early_points(const model::Stimulus& source,
+                                     std::vector<TimedPoint> points) {
+  if (points.empty()) return points;
+  const auto away = [&](const TimedPoint& one) { return distance(one.position, source.center); };
+  const double reach = model::reach_of(source);
+  const double around = away(std::ranges::min(points, {}, away)) + detour * reach;
+  double first = INFINITY;
+  for (const TimedPoint& point : points) {
+    if (away(point) <= around) first = std::min(first, point.time);
+  }
+  Values slownesses;
+  for (const TimedPoint& point : points) {
+    if (away(point) > around && point.time > first)
+      slownesses.push_back((point.time - first) / away(point));
+  }
+  if (slownesses.empty()) return points;
+  const double slowness = slowest_direction * quantile(slownesses, 0.25);
+  std::erase_if(points, [&](const TimedPoint& point) {
+    return point.time - first > slowness * std::max(away(point), reach);
+  });
+  return points;
+}
+
+/// Narrows it until the centre can't come within `reach` of a place, which is no nearer than that.
+/// With the `slack`, one bound keeps it off a whole wall, though the centre lies between cells.
+void keep_off(const Point& place, const Point& center, double reach, double slack, Fence& fence) {
+  if (distance(place, fence.nearest_to(place)) >= reach - slack) return;
   const auto way = [&](int axis) { return place[axis] - center[axis]; };
   const auto stop = [&](int axis, double share) {
     double& bound = way(axis) > 0 ? fence.hi[axis] : fence.lo[axis];
@@ -73,7 +102,8 @@ void keep_off(const Point& place, const Point& center, double reach, Fence& fenc
   };
   const int longest =
       std::ranges::max({0, 1, 2}, {}, [&](int axis) { return std::abs(way(axis)); });
-  if (std::abs(way(longest)) >= reach) return stop(longest, 1 - reach / std::abs(way(longest)));
+  if (std::abs(way(longest)) >= reach - slack)
+    return stop(longest, 1 - reach / std::abs(way(longest)));
   for (int axis = 0; axis < 3; ++axis) stop(axis, 1 - reach / distance(place, center));
 }
 
@@ -85,6 +115,7 @@ Fence fence_of(const model::Stimulus& source, const std::vector<TimedPoint>& poi
   if (!mask || model::enters(source)) return fence;
   const model::Smooth& smooth = source.smooth.value();
   const double reach = model::reach_of(source);
+  const std::vector<TimedPoint> early = early_points(source, points);
   for (int axis = 0; axis < 3; ++axis) {
     if (!std::isfinite(smooth.lo[axis])) continue;
     const auto is_parted = [&](int first, int end, int edge) {
@@ -92,7 +123,7 @@ Fence fence_of(const model::Stimulus& source, const std::vector<TimedPoint>& poi
       band.lo[axis] = first;
       band.hi[axis] = end;
       return std::ranges::any_of(
-          Pieces(grid, band, mask).unwatched(source, points),
+          Pieces(grid, band, mask).unwatched(source, early),
           [&](Index cell) { return 2 * std::abs(cell[axis] - edge) < end - first; });
     };
     const int depth = cells_along(axis, depth_at_edges * reach, grid);
@@ -102,17 +133,19 @@ Fence fence_of(const model::Stimulus& source, const std::vector<TimedPoint>& poi
   }
   const Index middle = nearest_cell(grid, source.center);
   const auto away = [&](Index cell) { return distance(grid.position(cell), source.center); };
+  double clearance = reach;  // A site that is given nearer may stay as near, all along the wall.
   for (const double reaches : looked_at) {
     Index around;
     for (int axis = 0; axis < 3; ++axis)
       around[axis] = cells_along(axis, detour * reaches * reach, grid);
     std::vector<Index> others =
         Pieces(grid, {middle - around, middle + around + Index{1, 1, 1}}, mask)
-            .unwatched(source, points);
+            .unwatched(source, early);
     std::erase_if(others, [&](Index cell) { return away(cell) > reaches * reach; });
     std::ranges::stable_sort(others, {}, away);
     for (const Index cell : others) {
-      keep_off(grid.position(cell), source.center, reach, fence);
+      clearance = std::min(clearance, away(cell));
+      keep_off(grid.position(cell), source.center, clearance, smooth.edge / 4, fence);
       fence.may_grow = false;
     }
   }
