@@ -12,4 +12,4 @@
 
 **Cost.** Such a job forms its signals as often as one at 1 kHz. If its given `dt` divides the interval into a prime number of steps, it does so at every step.
 
-**Left.** The trial of a filter that the job does not state still runs at the recording's rate.
+A filter that the job does not state came later: see [fronts-4](fronts-4.md).

@@ -47,6 +47,8 @@ Likeness likeness_of(const Job& stored, const Submission& submission) {
   }
 }
 
+int thinning_of(const Job& job) { return job.problem.signals ? job.problem.signals->thinning : 1; }
+
 /// All but its `job` and `hindrance`.
 std::optional<StoredFit> read_folder(const os::ArchiveReader& reader, const std::string& key) {
   const archive::Catalogue found(reader.list(key), {});
@@ -82,6 +84,13 @@ std::optional<StoredFit> stored_fit(const os::ArchiveReader& reader, const std::
   const Likeness likeness = likeness_of(fit->job, submission);
   if (likeness == Likeness::different || (likeness == Likeness::unsure && is_finished))
     return std::nullopt;
+  if (thinning_of(fit->job) == 1 && thinning_of(submission.job()) > 1) {
+    notes.push_back(fmt::format(
+        "an earlier release's fit in {} is passed over, since it thins the signals before the "
+        "low-pass, which can bend the fields",
+        key));
+    return std::nullopt;
+  }
   try {
     fit->job = upgraded(fit->job);
     if (likeness == Likeness::unsure)

@@ -53,6 +53,23 @@ void check_acoustic(const model::Problem& problem) {
   }
 }
 
+/// Before numerics 7, a simulation was thinned to the recording's rate first, and filtered then.
+/// Its spikes aliased, and a fit bent the fields to make up for that.
+void check_thinning(const Job& job) {
+  const model::Problem& problem = job.problem;
+  if (job.numerics >= 7 || !problem.signals || problem.signals->stride * problem.dt <= 1 + 1e-9)
+    return;
+  for (const model::Beat& beat : problem.beats) {
+    if (!beat.has_recorded_signals()) continue;
+    const model::Term& term = beat.signals.value();
+    if (term.filter.low_pass > 0 || (term.open_filter.low_pass && !term.open_filter.in_doubt)) {
+      refuse(
+          "it was stored by a release that thinned the signals before their low-pass, which can "
+          "bend the fields; submit the job's file again");
+    }
+  }
+}
+
 }  // namespace
 
 bool is_outdated(const Job& job) {
@@ -78,6 +95,7 @@ Job upgraded(Job job) {
         problem.model);
   }
   check_acoustic(problem);
+  check_thinning(job);
   job.notes.push_back(fmt::format(
       "An earlier release stored this job, with numerics {} and version {} of {}. Its last bits "
       "may differ from that release's.",

@@ -124,3 +124,14 @@ def test_a_recording_is_filtered_first_and_thinned_after(run, every, hertz):
     result = run(job.replace(time=time | {"trace_interval": every}))
     assert beat_of(result)["signal_rms"] < 1e-8
     np.testing.assert_allclose(result.signals(), ecg[:, ::every], atol=1e-12 * abs(ecg).max())
+
+
+def test_a_low_pass_that_a_fit_finds_acts_before_the_thinning(run):
+    time = {"duration": 70, "dt": 0.1, "trace_interval": 1}
+    ecg = run(sheet(SITE).replace(time=time)).signals()
+    rows = filtered(ecg, low_pass=50, order=4, causal=False)[:, ::8]
+    job = sheet(SITE | {"pinned": True}, observed_signals=rows, signal_offset=0)
+    fit = {"parameters": ["scale"], "bounds": {"scale": [0.3, 3]}, "iterations": 20}
+    result = run(job.replace(kind="fit", fit=fit, time=time | {"trace_interval": 8}))
+    assert beat_of(result)["signal_filter"]["low_pass"] == pytest.approx(50, rel=0.02)
+    assert beat_of(result)["signal_rms"] < 0.01

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -71,3 +72,12 @@ def test_a_clusters_fit_goes_on_and_its_keys_give_their_jobs(stored, source):
             == json.loads((stored / "history.json").read_text())[-1]["loss"]
         )
         assert_went_on(cluster.result(3, stored / "resumed"), stored)
+
+
+def test_a_fit_that_thinned_before_its_low_pass_starts_afresh(tmp_path):
+    packed = Path(__file__).with_name("thinned-7.tar.xz")
+    subprocess.run(["tar", "-xf", packed], cwd=tmp_path, check=True)
+    more = "--archive", tmp_path / "archive", "--threads", 1
+    said = adhex("run", tmp_path / "fit.json", "--out", tmp_path / "out", *more).stderr
+    assert "thins the signals before the low-pass" in said
+    assert "upgraded" not in read_result(tmp_path / "out")["job"]

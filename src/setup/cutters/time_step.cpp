@@ -44,11 +44,13 @@ bool is_accurate(const FitStep& step, const model::Problem& problem, double accu
 /// the simulation passes the recorder's low-pass at 1 kHz or more.
 double wanted_thinning(const JobFile& file) {
   constexpr double longest_interval = 1;  // ms
-  const auto has_low_pass = [](const BeatSpec& beat) {
+  const auto may_have_low_pass = [&](const BeatSpec& beat) {
     const model::Term& term = beat.signal_term;
-    return beat.has_recorded_signals() && (term.filter.low_pass > 0 || term.open_filter.low_pass);
+    const bool tries_one = file.kind == JobKind::fit && !beat.signal_filter_given;
+    return beat.has_recorded_signals() &&
+           (term.filter.low_pass > 0 || term.open_filter.low_pass || tries_one);
   };
-  if (std::ranges::none_of(file.beats, has_low_pass)) return 1;
+  if (std::ranges::none_of(file.beats, may_have_low_pass)) return 1;
   return std::ceil(file.time.trace_interval.value() / longest_interval * (1 - 1e-9));
 }
 

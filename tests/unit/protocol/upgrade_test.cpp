@@ -31,6 +31,19 @@ TEST(Upgrade, BringsABuiltInModelToThisRelease) {
   EXPECT_TRUE(is_outdated(job));
 }
 
+TEST(Upgrade, RefusesALowPassOnThinnedSignals) {
+  Job job = stored("ten-tusscher", "2");
+  job.problem.dt = 0.01;
+  job.problem.signals.emplace().stride = 400;
+  model::Term& term = job.problem.beats.emplace_back().signals.emplace();
+  term.observation = model::Observation::traces;
+  EXPECT_NO_THROW(upgraded(job));
+  term.filter.low_pass = 100;
+  EXPECT_THAT([&] { upgraded(job); }, ThrowsMessage<Failure>(HasSubstr("thinned the signals")));
+  job.problem.signals->stride = 100;
+  EXPECT_NO_THROW(upgraded(job));
+}
+
 TEST(Upgrade, LeavesWhatIsNewerAlone) {
   Job job = stored("ten-tusscher", "10");
   job.numerics = numerics_version;
