@@ -20,3 +20,5 @@
 **Test.** `test_the_blurred_outline_of_a_scar_is_not_trusted`, and the case `dozen_electrograms_trust_a_false_outline`.
 
 **Cost.** Scarred sheets keep 74 to 95% of their rightly trusted cells. One with 30 points kept 67%, since its small scar was all slope. `test_a_scar_hides_no_false_rim_from_thirty_electrodes` asked for 40% of that sheet, which it had only with its 11% of false cells. It now asks for the trust of the healthy tissue, which went from 25 to 23% of the sheet. The check reads each field at six places round each cell.
+
+The stored fits that an upgrade finishes get today's trust, so five tests of `tests/stored` failed: 3 to 30% of their cells are now held at 0.49. Those tests accept that one value in place of a higher trust, and still compare every other cell and output.

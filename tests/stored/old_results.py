@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 from harness import read_result
 
+DOUBTED = 0.49  # The most trust of a cell that a check doubts.
+
 
 def assert_same_result(old: Path, new: Path) -> None:
     before, after = read_result(old), read_result(new)
@@ -20,13 +22,15 @@ def assert_same_result(old: Path, new: Path) -> None:
 
 
 def assert_close_result(old: Path, new: Path, within: float = 1e-12) -> None:
-    """Other numerics round differently."""
+    """Other numerics round differently, and today's checks may doubt cells that were trusted."""
     before, after = read_result(old), read_result(new)
     assert after["loss"] == pytest.approx(before["loss"], rel=within, abs=0)
     assert before["outputs"]
     for name in before["outputs"]:
         was, now = np.load(old / f"{name}.npy"), np.load(new / f"{name}.npy")
         assert np.nanmax(np.abs(was)) > 0
+        if name == "trust":
+            was = np.where(now == DOUBTED, np.minimum(was, DOUBTED), was)
         np.testing.assert_allclose(now, was, rtol=0, atol=within * np.nanmax(np.abs(was)))
 
 
