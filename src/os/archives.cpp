@@ -261,7 +261,7 @@ auto ArchiveReader::wait_for(Work work, bool may_be_absent, std::uint64_t bytes)
     const auto last_try = std::chrono::steady_clock::now() + archive_patience * 3 / 4;
     while (true) {
       try {
-        if (mount) mount->check(true);
+        if (mount && !mount->leads_to_noted_folder()) mount->check(true);
         return work(*store, [&] { *has_advanced = true; });
       } catch (const FileFailure& failure) {
         if (failure.code() != EAGAIN || std::chrono::steady_clock::now() > last_try) throw;

@@ -1,11 +1,13 @@
 #include "os/mount_note.hpp"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <fstream>
 
 #include "os/files.hpp"
+#include "os/machine.hpp"
 #include "os/mounts.hpp"
 #include "os/object_store.hpp"
 
@@ -16,6 +18,20 @@ namespace fs = std::filesystem;
 
 bool is_within(const fs::path& path, const fs::path& folder) {
   return !folder.empty() && std::ranges::mismatch(folder, path).in1 == folder.end();
+}
+
+/// One spelling for each path, whether or not it exists.
+fs::path real_path(const fs::path& path) {
+  const fs::path real = fs::weakly_canonical(path);
+  return real.has_filename() ? real : real.parent_path();
+}
+
+/// The same by every path and mount, until the machine boots again. It is empty if unknown.
+std::string folder_identity(const fs::path& folder) {
+  const std::uint64_t volume = volume_identity(folder);
+  struct stat status {};
+  if (volume == 0 || ::stat(folder.c_str(), &status) != 0) return "";
+  return fmt::format("{} {}", volume, status.st_ino);
 }
 
 }  // namespace
@@ -36,14 +52,14 @@ MountNote::MountNote(const ClusterConfig& cluster, const fs::path& data, fs::pat
 
 fs::path MountNote::check(bool is_there) const {
   // This comes first, since a look at the path is what makes an automounter mount it.
-  const fs::path real = fs::weakly_canonical(archive_);
+  const fs::path real = real_path(archive_);
   std::ifstream table(mount_table_);
   fs::path present;
   for (const Mount& mount : read_mounts(table)) {
     if (is_within(real, mount.folder) && (present.empty() || is_within(mount.folder, present)))
       present = mount.folder;
   }
-  const fs::path before = noted();
+  const fs::path before = noted().mount_point;
   const bool has_note = is_within(real, before);
   if (has_note && present != before && is_within(before, present)) {
     fail(
@@ -60,13 +76,23 @@ fs::path MountNote::check(bool is_there) const {
   return present;
 }
 
-bool MountNote::lacks_mark() const { return is_within(mark_, archive_) && !fs::exists(mark_); }
+bool MountNote::lacks_mark() const {
+  return !mark_.empty() && !fs::exists(mark_) && is_within(real_path(mark_), real_path(archive_));
+}
 
-fs::path MountNote::noted() const {
-  std::string line;
+bool MountNote::leads_to_noted_folder() const {
+  const std::string folder = noted().folder;
+  return !folder.empty() && folder == folder_identity(archive_);
+}
+
+MountNote::Sight MountNote::noted() const {
   std::ifstream file(file_);
-  // A line without its end has been cut off.
-  return std::getline(file, line) && !file.eof() ? line : "";
+  const auto next_line = [&] {
+    std::string line;
+    // A line without its end has been cut off.
+    return std::getline(file, line) && !file.eof() ? line : "";
+  };
+  return {next_line(), next_line()};
 }
 
 /// A full disk must not keep the node from its archive. The next call tries again.
@@ -74,8 +100,14 @@ void MountNote::note(const fs::path& mount_point) {
   const std::unique_lock lock(writing_, std::try_to_lock);
   if (!lock || mount_point.empty()) return;
   try {
-    const Bytes line = Bytes::copy(mount_point.native() + '\n');
-    if (mount_point != noted()) write_shared_file(file_, {&line, 1});
+    const Sight sight{mount_point, folder_identity(archive_)};
+    // The mount may have gone since the caller's check.
+    if (sight != noted() && check(false) == mount_point) {
+      const Bytes lines = Bytes::copy(fmt::format("{}\n{}\n", mount_point.native(), sight.folder));
+      write_shared_file(file_, {&lines, 1});
+      if (!mark_.empty() && !is_within(real_path(mark_), real_path(archive_)))
+        spdlog::warn("archive_mark is not in the archive, so new nodes take any folder for it");
+    }
     if (lacks_mark()) write_shared_file(mark_, {});
   } catch (const Failure& failure) {
     spdlog::debug("the archive's mount is not noted: {}", failure.what());

@@ -31,11 +31,20 @@ class MountNote {
   /// `is_there`: it leads to a folder that could pass for the archive. A note that is damaged
   /// counts for nothing, and nor does a note or a mark of another path.
   std::filesystem::path check(bool is_there) const;
+  /// Whether it leads to the very folder that the node has seen since the machine booted. A command
+  /// beside the node may reach that by other mounts, as when the node is in a container.
+  bool leads_to_noted_folder() const;
   /// The archive has been seen below this mount point. Its mark is made again if that has gone.
   void note(const std::filesystem::path& mount_point);
 
  private:
-  std::filesystem::path noted() const;
+  struct Sight {
+    std::filesystem::path mount_point;
+    std::string folder;  ///< Its identity. Releases up to 0.6.0 noted none.
+    bool operator==(const Sight&) const = default;
+  };
+
+  Sight noted() const;
   bool lacks_mark() const;
 
   std::filesystem::path file_;

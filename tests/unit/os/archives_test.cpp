@@ -85,6 +85,38 @@ TEST(RealArchive, IsOutOfReachWhileItsMountIsMissing) {
   EXPECT_TRUE(std::filesystem::exists(cluster.archive_mark));
 }
 
+TEST(MountNote, WantsTheMarkHoweverThePathsAreSpelt) {
+  ClusterConfig cluster = test_cluster();
+  const TestNode node(cluster, "a");
+  const std::filesystem::path& root = node.folder();
+  std::filesystem::create_directory(root / "archive");
+  std::filesystem::create_directory_symlink("archive", root / "link");
+  for (const char* spelling : {"archive/", "archive//", "archive/.", "./archive", "link"}) {
+    give_archive(cluster, root / "archive");
+    cluster.archive = root / spelling;
+    EXPECT_NO_THROW(MountNote(cluster, root).check(true)) << spelling;
+    std::filesystem::remove(cluster.archive_mark);
+    EXPECT_THROW(MountNote(cluster, root).check(true), Failure) << spelling;
+  }
+}
+
+TEST(ArchiveReader, TakesTheFolderThatItsNodeSeesByAnotherMount) {
+  ClusterConfig cluster = test_cluster();
+  const TestNode node(cluster, "a");
+  const std::filesystem::path root = std::filesystem::canonical(node.folder());
+  std::filesystem::create_directories(root / "archive" / "key");
+  give_archive(cluster, root / "archive");
+  std::ofstream(root / "table") << fmt::format("1 0 8:1 / {} rw - ext4 /dev/sda1 rw\n",
+                                               cluster.archive);
+  MountNote contained(cluster, root, root / "table");
+  contained.note(contained.check(true));
+  EXPECT_NO_THROW(ArchiveReader(cluster, root).list("key"));
+
+  std::filesystem::rename(root / "archive", root / "server");
+  std::filesystem::copy(root / "server", root / "archive");  // It has the mark too.
+  EXPECT_THROW(ArchiveReader(cluster, root).list("key"), Failure);
+}
+
 TEST(S3Client, APackThatIsSentAgainAdvances) {
   constexpr ssize_t size = 4 << 20;
   const Descriptor listener = listen_on({"127.0.0.1", 0});
