@@ -89,24 +89,28 @@ Bytes setback_over(const std::vector<std::pair<std::string, Bytes>>& replaced,
   ForgottenRecord forgotten;
   JobId last_id = 0;
   ForgottenRecord setback;
+  const auto revive = [&](JobId id, Epoch epoch) {
+    setback.revived[id] = std::max(setback.revived[id], epoch);
+  };
   for (const auto& [key, value] : replaced) {
     if (key.starts_with(keys::spec) || key.starts_with(keys::result))
       setback.naming.insert(keys::id_in(key));
-    if (key.starts_with(keys::result))
-      setback.revived[keys::id_in(key)] = std::numeric_limits<Epoch>::max();
+    // `restore` also lists the jobs that have left no result, so their ids must be known.
+    if (key.starts_with(keys::job)) revive(keys::id_in(key), 0);
+    if (key.starts_with(keys::result)) revive(keys::id_in(key), std::numeric_limits<Epoch>::max());
     if (key == keys::forgotten) forgotten = from_record<ForgottenRecord>({key, value});
     if (key.starts_with(setback_prefix) && !value.empty()) {
       auto unseen = from_record<ForgottenRecord>({key, value});  // By any leader.
       setback.naming.merge(unseen.naming);
       setback.ranges.insert(setback.ranges.end(), unseen.ranges.begin(), unseen.ranges.end());
       setback.update_archive_folders(unseen.archive_folders);
-      setback.revived.merge(unseen.revived);
+      for (const auto& [id, epoch] : unseen.revived) revive(id, epoch);
     }
     if (key == keys::count) last_id = from_record<JobId>({key, value});
   }
   setback.ranges.emplace_back(0, last_id);
   setback.naming.merge(forgotten.naming);
-  setback.revived.merge(forgotten.revived);
+  for (const auto& [id, epoch] : forgotten.revived) revive(id, epoch);
   forgotten.update_archive_folders(setback.archive_folders);
   setback.archive_folders = forgotten.archive_folders;
   for (const auto& [key, value] : restored) {

@@ -429,8 +429,11 @@ CallHandler::Served CallHandler::serve(Open& open, const jobs::ChangeJob& call) 
   queues::JobTable& job_table = context_.job_table;
   const bool removed =
       call.id > 0 && call.id <= job_table.last_id() && !job_table.kept().contains(call.id);
-  if (removed && call.action == Action::remove && !job_table.forgotten().is_only_skipped(call.id)) {
-    if (!job_table.forgotten().contains(call.id)) return JobSummary{call.id};
+  const queues::Forgotten& forgotten = job_table.forgotten();
+  const bool was_a_job =
+      !forgotten.is_only_skipped(call.id) || forgotten.recorded().revived.contains(call.id);
+  if (removed && call.action == Action::remove && was_a_job) {
+    if (!forgotten.contains(call.id)) return JobSummary{call.id};
     if (!open.user.is_operator || call.seal != 0) {
       bad_input("only the operator can remove a forgotten job, by its id");
     }

@@ -67,8 +67,11 @@ Record Forgotten::add(const Record& setback, JobId known, JobId floor,
     }
     recorded_.update_archive_folders(replaced.archive_folders);
     for (const auto& [id, epoch] : replaced.revived) {
-      if (!kept.contains(id) || kept.at(id).summary.state != JobState::done)
-        recorded_.revived[id] = std::min(epoch, recorded_.skipped);
+      // The epoch 0 only says that the replaced records had this job.
+      if (kept.contains(id) && (epoch == 0 || kept.at(id).summary.state == JobState::done))
+        continue;
+      Epoch& last = recorded_.revived[id];
+      last = std::max(last, std::min(epoch, recorded_.skipped));
     }
     for (const JobId id : replaced.naming) {
       if (kept.contains(id) && !is_incomplete(kept.at(id))) continue;
@@ -105,7 +108,7 @@ Epoch Forgotten::last_fence() const { return recorded_.skipped + least_leap * ep
 
 bool Forgotten::has_taken_back(const control::JobRecord& ended) const {
   const auto found = recorded_.revived.find(ended.summary.id);
-  return found != recorded_.revived.end() && ended.epoch <= found->second;
+  return found != recorded_.revived.end() && found->second > 0 && ended.epoch <= found->second;
 }
 
 void Forgotten::name(const std::set<JobId>& ids) {

@@ -126,6 +126,16 @@ TEST_F(Setbacks, AnIdThatWasOnlySkippedCannotBeRemoved) {
     EXPECT_EQ(ask(admin, jobs::ChangeJob{after_restart, Action::remove}).id, after_restart);
 }
 
+TEST_F(Setbacks, AForgottenJobThatLeftNothingCanBeRemoved) {
+  const control::RecordTable earlier = backup();
+  const JobId cancelled = start_long_job();
+  ask(alice, jobs::ChangeJob{cancelled, Action::cancel});
+  world.run_for(10s);
+  for (int times = 0; times < 2; ++times) restore(earlier);
+  EXPECT_THROW(ask(admin, jobs::ChangeJob{cancelled + 1, Action::remove}), Failure);
+  EXPECT_EQ(ask(admin, jobs::ChangeJob{cancelled, Action::remove}).id, cancelled);
+}
+
 TEST_F(Setbacks, IdsStayShortUnderNewLeadersUntilTheRecordsRestart) {
   EXPECT_EQ(run_short_job(), 1U);
   restart("n0");
