@@ -75,3 +75,4 @@ In one run of the checks on a loaded machine, `test_200_iterations_take_no_more_
 We then read tcmalloc's own counts four times a second in that fit, and the live bytes by stack. A node that grew by 4.7 MiB held 0.7 MiB more, of connections and the fit's history. Its threads' caches had gone from 4.8 to 8.0 MiB.
 They fill slowly, with every size that a thread has ever freed, and nothing empties them below their limit of 32 MiB. With a limit of 1 MiB three nodes grew by 0.3, 0.6 and 2.1 MiB; the last was the leader, whose records grow.
 So a node now sets that limit each second to a sixteenth of the heap in use, from 1 to 32 MiB. A heap of over 256 MiB has the caches that it had. The cost for smaller ones was not timed. The test is unchanged.
+It failed once more after 0.6.0, by 4.8 MiB, at a load of about 90. In three runs of each, the largest node then grew by 1.1 to 2.9 MiB in 0.6.0 and by 1.3 to 1.5 MiB in the later build, between iterations 50 and 210. So the test can still fail on a loaded machine, and we don't know that failure's cause.
