@@ -2,19 +2,22 @@
 
     python bench/versus_build.py WORK_FOLDER stand-in sheet --adhex OTHER_BUILD build/bin/adhex
 
-A figure is the result's `seconds`. Blocks, rounds and memory are each build's defaults.
+It prints the result's `seconds`, and those from the command to the written folder.
+Blocks, rounds and memory are each build's defaults.
 """
 
 import argparse
 import json
 import shutil
 import subprocess
+import time
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+import planted_slab
 import ventricles
 
 Job = dict[str, Any]
@@ -22,6 +25,7 @@ NIEDERER = Path(__file__).resolve().parents[1] / "examples/niederer/job.toml"
 TOLERANCE = 1e-12
 # There the last bit of a conductivity moves a gradient nearly as far: see journal/equal-bits.md.
 TOLERANCE_NEAR_A_FIT = 1e-11
+WHOLE_HEART_MS = 320  # By then the front has reached every cell.
 
 
 def written(options: argparse.Namespace, job: Job) -> list[str]:
@@ -122,6 +126,32 @@ def heart_fit(options: argparse.Namespace, spacing: float) -> list[str]:
     return written(options, job | {"kind": "fit", "fit": fit})
 
 
+def whole_heart_fit(options: argparse.Namespace) -> list[str]:
+    """The same fit with the default step and iterations, and a time for every cell."""
+    site = ventricles.write_scar(options.data, options.work)
+    job: Job = tomllib.loads(ventricles.write_job(options, "recording", site, []).read_text())
+    job["time"] = {"duration": WHOLE_HEART_MS}
+    noisy = options.work / "whole_map.npy"
+    if not noisy.exists():
+        run(options, options.adhex[-1], written(options, job), options.work / "scarred")
+        times = np.load(options.work / "scarred/activation_0.npy")
+        np.save(noisy, times + np.random.default_rng(2).normal(0, 0.3, times.shape))
+    job["tissue"] |= {"sigma_l": 0.35, "sigma_t": 0.12}
+    job["beat"][0]["observed"] = noisy.name
+    fit = {"parameters": ["scale"], "bounds": {"scale": [0.1, 1.25]}}
+    return written(options, job | {"kind": "fit", "fit": fit})
+
+
+def planted_fit(options: argparse.Namespace) -> list[str]:
+    """It has 11.8 million cells."""
+    folder = options.work / "planted"
+    if not (folder / "observed.npy").exists():
+        planted_slab.make(folder, (320, 256, 144))
+        run(options, options.adhex[-1], ["run", str(folder / "truth.json")], folder / "truth")
+        planted_slab.record(folder)
+    return ["run", str(folder / "fit.json")]
+
+
 JOBS: dict[str, Callable[[argparse.Namespace], list[str]]] = {
     "stand-in": lambda _: larchmont(384, 384, 128),
     "one-block": lambda _: larchmont(128, 128, 64, extra="--steps 2000 --blocks 1 1 1"),
@@ -137,6 +167,8 @@ JOBS: dict[str, Callable[[argparse.Namespace], list[str]]] = {
     "slab-fit": lambda _: larchmont(256, 256, 128, extra="--kind fit --steps 2000 --iterations 6"),
     "ventricles-fit": lambda options: heart_fit(options, 0.25),
     "coarser-ventricles-fit": lambda options: heart_fit(options, 0.5),
+    "whole-ventricles-fit": whole_heart_fit,
+    "planted-fit": planted_fit,
 }
 
 
@@ -150,30 +182,38 @@ def run(options: argparse.Namespace, program: str, command: list[str], out: Path
     return dict(json.loads((out / "result.json").read_text()))
 
 
+def judged(options: argparse.Namespace, name: str, result: Job, out: Path) -> str:
+    """Two builds may search differently, so a fit is not compared with the first build's."""
+    if JOBS[name] is planted_fit:
+        return planted_slab.score(options.work / "planted", out)
+    if result["job"]["kind"] == "fit":
+        return f"loss {result['loss']:.5g}"
+    error = max(
+        ventricles.relative_error(np.load(file), np.load(options.work / "result-0" / file.name))
+        for file in out.glob("*.npy")
+    )
+    assert error <= (TOLERANCE_NEAR_A_FIT if JOBS[name] is heart_near_a_fit else TOLERANCE), error
+    return f"off by {error:.0e}"
+
+
 def compare(options: argparse.Namespace, name: str) -> None:
     command = JOBS[name](options)
-    tolerance = TOLERANCE_NEAR_A_FIT if JOBS[name] is heart_near_a_fit else TOLERANCE
     for _ in range(options.runs):
         for number, program in enumerate(options.adhex):
             out = options.work / f"result-{number}"
+            start = time.monotonic()
             result = run(options, program, command, out)
-            error = max(
-                ventricles.relative_error(
-                    np.load(file), np.load(options.work / "result-0" / file.name)
-                )
-                for file in out.glob("*.npy")
-            )
+            in_all = time.monotonic() - start
             thread_seconds = result["seconds"] * result["threads"]
             dense = result["job"]["simulated_cells"] * result["job"]["steps"]
             print(
-                f"{name}, build {number}: {result['seconds']:.2f} s, "
+                f"{name}, build {number}: {result['seconds']:.2f} s, {in_all:.1f} s in all, "
                 f"share {result.get('computed_share', 1):.2f}, "
                 f"{result['effort']['cell_steps'] / dense:.2f} dense passes, "
-                f"waiting {result['effort']['waiting'] / thread_seconds:.0%}, off by {error:.0e}",
+                f"waiting {result['effort']['waiting'] / thread_seconds:.0%}, "
+                + judged(options, name, result, out),
                 flush=True,
             )
-            # A search amplifies rounding, and two builds may search differently.
-            assert error <= tolerance or result["job"]["kind"] == "fit"
 
 
 def main() -> None:
