@@ -34,7 +34,7 @@ class Trial:
     judge: Callable[[Run], Scores]
 
 
-def run(job: Job) -> Run:
+def run(job: Job, program: str = PROGRAM) -> Run:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
 
@@ -45,7 +45,7 @@ def run(job: Job) -> Run:
 
         (folder / "job.json").write_text(json.dumps(job, default=save))
         out = folder / "out"
-        command = [PROGRAM, "run", str(folder / "job.json"), "--out", str(out), "--threads", "1"]
+        command = [program, "run", str(folder / "job.json"), "--out", str(out), "--threads", "1"]
         accepting = os.environ | {"ADHEX_ACCEPT": "all"}
         done = subprocess.run(command, capture_output=True, text=True, env=accepting)
         if done.returncode:
