@@ -201,16 +201,15 @@ Routine Evaluator::prepare(Request& request) {
   }
   // The jumps of a narrower band would spoil a finite difference. Signals have only one band.
   const bool gauges =
-      problem_.sleeps && (problem_.signals || (!request.trial_tolerance && request.shift == 0));
+      problem_.sleeps && (problem_.signals || (!request.trial_width && request.shift == 0));
   if (gauges) add_tissue_gauges(problem_, ops.front());
   sweep::Totals totals;
   co_await stages_.run(std::move(ops), totals, saves_.first_tick());
   if (!std::exchange(state_.evaluation.prepared, true)) state_.evaluation.receipt = totals.receipt;
 
   tissue_ = gauges ? gauged_tissue(problem_, totals) : model::TissueSizes();
-  width_ = gauges ? model::width_for(problem_, tissue_) : model::BandWidth();
-  if (problem_.sleeps && !gauges && request.trial_tolerance)
-    width_ = model::width_for_trials(problem_, *request.trial_tolerance);
+  width_ = gauges ? model::width_for(problem_, tissue_)
+                  : request.trial_width.value_or(model::BandWidth());
   follows_paths_ = gauges && request.is_bounded && model::may_hide_paths(problem_, tissue_);
 }
 

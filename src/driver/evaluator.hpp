@@ -26,8 +26,8 @@ class Evaluator {
     double shift = 0;      ///< This and the next are as in a Prepare.
     sweep::Names shifted;
     Leeway leeway;
-    /// Of a fit's trial step, if that is looser than the job's.
-    std::optional<double> trial_tolerance;
+    /// Of a fit's trial step, if that may be narrower than the job's.
+    std::optional<model::BandWidth> trial_width;
     bool is_bounded = false;  ///< Whether the gradient is then held to its bound.
     /// If set, this is no evaluation of the loss, but the tangent of that run of `verify`. It
     /// leaves each beat's change in its pull_name(). With `reverse` it is the tangent's transpose,

@@ -70,3 +70,21 @@ def test_a_trial_s_loss_keeps_it_in_a_long_run_near_a_fit(model, tmp_path):
     right = first_loss(dense(job), 1e-12)
     for tolerance in 1e-8, 1e-6, 1e-4:
         assert abs(first_loss(job, tolerance) / right - 1) <= tolerance
+
+
+def test_coarse_passes_are_judged_in_a_narrower_band_unless_the_fit_has_a_tolerance(tmp_path):
+    grid = {"shape": [320, 48, 1], "spacing": 0.1}
+    job = strip(grid=grid, time={"dt": 0.02, "steps": 2500}, tissue={"fibres": [3, 1, 0]})
+    beat = {"stimulus": job["beat"][0]["stimulus"]}
+    job |= {"kind": "forward", "beat": [beat]}
+    noise = np.random.default_rng(1).normal(0, 0.1, grid["shape"])
+    np.save(tmp_path / "times.npy", 1.1 * Run(tmp_path, job).times + noise)
+    job |= {"kind": "fit", "beat": [beat | {"observed": "times.npy"}]}
+    table = {"parameters": ["scale"], "bounds": {"scale": [0.5, 1.1]}, "iterations": 2}
+    table |= {"coarse": 2, "pinned": True}
+    rough = Run(tmp_path, job | {"fit": table})
+    given = Run(tmp_path, job | {"fit": table | {"tolerance": 1e-5}})
+    first, right = (fit.info["history"][0]["rms"] for fit in (rough, given))
+    assert 0 < abs(first - right) < 1e-4 * 50
+    assert error(rough.arrays["sigma_l"], given.arrays["sigma_l"]) < 2e-3
+    assert rough.info["effort"]["cell_steps"] < 0.95 * given.info["effort"]["cell_steps"]

@@ -61,7 +61,8 @@ def test_a_smooth_field_needs_no_exact_gradient(tmp_path: Path) -> None:
 
     again = run(write(tmp_path, "again", "fit.1/sigma_l.npy"))
     np.testing.assert_array_equal(again["activation_0"], fit["activation_0"])
-    continued = run(write(tmp_path, "more", 0.8 * SIGMA, {"continue_from": "fit.1"}))
+    going_on = {"continue_from": "fit.1", "tolerance": 1e-5}
+    continued = run(write(tmp_path, "more", 0.8 * SIGMA, going_on))
     assert continued["history"][0]["misfit"] == pytest.approx(fit["misfit"], rel=1e-5)
     assert continued["loss"] <= continued["history"][0]["loss"]
     assert error(continued, SMOOTH) < 0.5

@@ -4,6 +4,7 @@
 
 #include "driver/phases/signals.hpp"
 #include "fit/sampler.hpp"
+#include "model/band/choice.hpp"
 #include "model/observables/observable.hpp"
 
 namespace adhex::driver {
@@ -31,8 +32,26 @@ Fit::Fit(Runner& of)
 Evaluator::Request Fit::trial(bool reverse) {
   Evaluator::Request request{std::exchange(ops, {}), reverse};
   if (saved.ending) request.leeway = leeway_of(saved.ending->reading);
-  request.trial_tolerance = settings.trial_tolerance(problem.tolerance);
+  request.trial_width = trial_width();
   return request;
+}
+
+Evaluator::Request Fit::rough_run() {
+  Evaluator::Request request = trial(false);
+  request.trial_width = rough_width();
+  return request;
+}
+
+std::optional<model::BandWidth> Fit::trial_width() const {
+  const std::optional<double> tolerance = settings.trial_tolerance(problem.tolerance);
+  if (!tolerance || !problem.sleeps || problem.signals) return std::nullopt;
+  return model::width_for_trials(problem, *tolerance);
+}
+
+std::optional<model::BandWidth> Fit::rough_width() const {
+  const std::optional<model::BandWidth> usual = trial_width();
+  if (!usual || settings.tolerance) return usual;
+  return model::narrowest_width(problem).value_or(*usual);
 }
 
 Routine Fit::add_up(Ops more, Values& sums) {

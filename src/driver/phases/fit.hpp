@@ -35,12 +35,17 @@ struct Fit {
 
   /// The request of a trial step, whose band may be looser than the result's.
   Evaluator::Request trial(bool reverse);
+  /// That of a run which is judged by far larger differences than a step of a descent is.
+  Evaluator::Request rough_run();
   /// As in the Runner.
   Routine add_up(Ops more, Values& sums);
   Routine settle(Ops more);
   /// Has every team take these.
   Routine substitute(StandIns stand_ins);
 
+  /// The bands of those two requests, unless they are the job's own.
+  std::optional<model::BandWidth> trial_width() const;
+  std::optional<model::BandWidth> rough_width() const;
   /// Whether the present phase begins where an earlier fit ended. See fit::Continuation.
   bool goes_on() const;
   fit::Settings started_settings(const Start& start) const;

@@ -12,11 +12,11 @@
 #include <algorithm>
 #include <numeric>
 
+#include "band/tiles.hpp"
 #include "driver/phases/probes.hpp"
 #include "driver/phases/rival_search.hpp"
 #include "driver/phases/side_search.hpp"
 #include "fit/judgement.hpp"
-#include "model/band/choice.hpp"
 #include "model/sources.hpp"
 
 namespace adhex::driver {
@@ -144,7 +144,7 @@ class HalvingSites : public FitPhase {
     fitted_.bring_back();
     int steps = 0;
     co_await find_brief_run(steps);
-    if (steps == 0) co_await fit_.runner.evaluate(fit_.trial(false));
+    if (steps == 0) co_await fit_.runner.evaluate(fit_.rough_run());
     Ops ops = steps > 0 ? brief_run(steps) : Ops();
     for (const saves::SiteNumber& number : saved_.sites) {
       add_late(number.first, delay_of(number), ops);
@@ -219,9 +219,9 @@ Routine HalvingSites::find_brief_run(int& steps) {
 Ops HalvingSites::brief_run(int steps) const {
   const model::Problem& problem = fit_.problem;
   sweep::Forward pass{.shape = fit_.runner.plan.whole().shape, .coarse = true, .stops_at = steps};
-  const std::optional<double> tolerance = fit_.settings.trial_tolerance(problem.tolerance);
-  pass.dense = !tolerance || problem.signals.has_value();
-  if (problem.sleeps && !pass.dense) pass.width = model::width_for_trials(problem, *tolerance);
+  const std::optional<model::BandWidth> width = fit_.rough_width();
+  pass.dense = !width;
+  pass.width = width.value_or(pass.width);
   Ops ops{sweep::Prepare{fit_.runner.state.evaluations}};
   for (; pass.beat < std::ssize(problem.beats); ++pass.beat) {
     if (has_beat(saved_.sites, pass.beat)) ops.emplace_back(pass);

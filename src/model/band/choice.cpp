@@ -117,6 +117,19 @@ void aim_at_equal_bits(const Problem& problem, const TissueSizes& tissue, BandWi
   wake_at_rest(problem, tissue, band.irregular ? 3 : 2, width);
 }
 
+/// From the declared band, at a `share` of 0, to the narrowest, at 1.
+BandWidth narrowed_by(const Problem& problem, double share) {
+  BandWidth width{.floor = power_of(1e11, share),
+                  .wait = std::lerp(1.0, 0.5, share),
+                  .lengths = power_of(0.08, share),
+                  .early_floor = power_of(1e-6, 1 - 0.85 * share),
+                  .margin = std::lerp(1.0, 0.35, share),
+                  .grain = power_of(1e10, share)};
+  width.checks_horizon = false;
+  if (undisturbed_plateau(problem) > 0) width.horizon = 2 * settled_age * upstroke_of(problem);
+  return width;
+}
+
 }  // namespace
 
 std::optional<double> horizon_of(const Problem& problem) {
@@ -145,16 +158,13 @@ BandWidth width_for_trials(const Problem& problem, double tolerance) {
   // The edges' drift adds up over the run, and the loss divides it by the residual.
   const double of_times = tolerance * std::min(least_residual / (problem.steps * problem.dt), 1.0);
   const double factor = std::max(of_times / least_tolerance, 1.0);
-  const double share = log(factor) / log(most_tolerance / least_tolerance);
-  BandWidth width{.floor = power_of(1e11, share),
-                  .wait = std::lerp(1.0, 0.5, share),
-                  .lengths = power_of(0.08, share),
-                  .early_floor = power_of(1e-6, 1 - 0.85 * share),
-                  .margin = std::lerp(1.0, 0.35, share),
-                  .grain = factor * power_of(100, share)};
-  width.checks_horizon = false;
-  if (undisturbed_plateau(problem) > 0) width.horizon = 2 * settled_age * upstroke_of(problem);
-  return width;
+  return narrowed_by(problem, log(factor) / log(most_tolerance / least_tolerance));
+}
+
+std::optional<BandWidth> narrowest_width(const Problem& problem) {
+  const CellBand band = band_of(problem).value();
+  if (!band.speed || band.irregular) return std::nullopt;
+  return narrowed_by(problem, 1);
 }
 
 }  // namespace adhex::model

@@ -19,4 +19,8 @@ std::optional<double> horizon_of(const Problem& problem);
 /// dense_bound() widens it.
 BandWidth width_for_trials(const Problem& problem, double tolerance);
 
+/// For a run whose times need only four digits. There is none unless the front's drift follows a
+/// known law. See journal/fine-runs.md.
+std::optional<BandWidth> narrowest_width(const Problem& problem);
+
 }  // namespace adhex::model
