@@ -10,4 +10,8 @@
 
 **Test.** `FourMachines.ALostResultShowsAsRefusedUntilACopyReturns` now restarts the leader while a node is silent.
 
-**Still open.** The case held when this was mended, by the fixer's report. On 1f2b97ca it fails in 7 runs of 7: the job stays refused, but `result` is still waiting for the dead leader's machine after 25 s. We have not looked for the commit that changed this. `Link::get_piece` waits while any possible holder is silent, and `GetResult` does not end that wait for a job whose record says that its result is lost.
+**A second cause.** On 1f2b97ca the first case failed in 7 runs of 7: the job stayed refused, but `result` still waited for the dead leader's machine after 25 s. A download took a piece for lost only by its own search, which a silent machine leaves open. We did not look for the commit that showed this.
+
+**Its fix.** A download that can't reach a piece already asks the leader each second whether it is still wanted. It now has the leader look too, and ends with 3 if the job shows as refused. `test_a_result_is_done_only_while_a_copy_is_left` now also fetches beside a dead machine, and waited for ten minutes without the fix.
+
+**Cost.** One search by the leader each second, while a download waits for a silent machine.

@@ -144,7 +144,7 @@ RecordsHealth Guard::health() const {
                        lagged_at_ && host_.now() - *lagged_at_ < lag_remembered};
   health.with_set_aside = with_set_aside_;
   health.lone = !life_.launch.roster.is_for_saving();
-  health.replaced = life_.launch.roster.past.noted_by;
+  health.replaced = life_.launch.roster.past.replaced;
   health.failing = life_.failing;
   if (const auto keeper = first_awaited(); keeper && warning_.empty()) {
     health.warning = fmt::format("{} is becoming a keeper, and does not serve yet", *keeper);
@@ -217,7 +217,7 @@ void Guard::face_rivals() {
   if (life_.state != State::idle) return end_life("other records are kept by " + keepers);
   if (!follow(standoff_.rival)) return;
   spdlog::warn("records: this node leaves the records that it knew, for those kept by {}", keepers);
-  replica_.remember(holding_.known);
+  remember();
   strangers_.clear();
   view_ = {};
   end_life("it has changed to other records");
@@ -286,7 +286,7 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
   };
   const Roster& roster = life_.launch.roster;
   for (const Seat& seat : roster.seats) nodes.insert(seat.node);
-  nodes.insert(roster.past.noted_by.begin(), roster.past.noted_by.end());
+  nodes.insert(roster.past.replaced.begin(), roster.past.replaced.end());
   if (life_.state == State::serving && has_vacancy(roster, view_, origin)) {
     nodes.insert(origin.keepers.begin(), origin.keepers.end());
     add_one_of(candidates(roster, view_));
@@ -341,7 +341,8 @@ Report Guard::report() const {
              survey_.orders(),
              failures_,
              life_.has_set_aside,
-             settings_.is_named};
+             settings_.is_named,
+             line_on_disk_};
   if (obedience_) own.orders[host_.name()] = obedience_->order().id;
   return own;
 }
@@ -360,7 +361,7 @@ std::string Guard::warning(const Reports& reports) const {
     if (!unaware.empty())
       return fmt::format(
           "only {} keeps the records, and nothing is saved until {} can hear that they were "
-          "replaced. If those are gone for good, `adhex cluster forget` them",
+          "replaced, and can write that to disk. If those are gone for good, `adhex cluster forget` them",
           host_.name(), fmt::join(unaware, ", "));
     return risk_of(life_.launch.roster, reports, life_.failing.size());
   }
@@ -420,9 +421,15 @@ void Guard::learn(const Roster& known) {
   const bool has_saved = is_keeper() && known.past.saves != before.past.saves;
   if (changed || has_saved || host_.now() - remembered_at_ >= remember_period) {
     remembered_at_ = host_.now();
-    replica_.remember(holding_.known);
+    remember();
   }
   if (is_keeper() && known.marks != before.marks) tick_after({}, {});  // Its member may be over.
+}
+
+void Guard::remember() {
+  replica_.remember(holding_.known, lifetime_.bind([this, marks = holding_.known.marks](bool worked) {
+    if (worked) line_on_disk_ = marks;
+  }));
 }
 
 void Guard::begin_life(Duration delay) {
@@ -454,7 +461,7 @@ void Guard::opened(Holding holding) {
   if (are_rivals(heard, holding_.known)) holding_.known = {};
   learn(heard);
   if (holding_.known.seats.empty() && holding_.copy) learn(*holding_.copy);
-  if (!follow(Roster(holding_.known))) replica_.remember(holding_.known);
+  if (!follow(Roster(holding_.known))) remember();
   learn(Roster(line_of(holding_)));
   survey_.introduce(holding_.copy.value_or(Roster{}));
   survey_.introduce(holding_.entered);

@@ -115,6 +115,7 @@ class Guard {
   void hear_of(const NodeName& from, const Roster& known);
   bool follow(const Roster& line);
   void learn(const Roster& known);
+  void remember();
   void face_rivals();
   std::set<NodeName> whom_to_ask(const Reports& reports);
   bool is_concerned() const;
@@ -159,6 +160,7 @@ class Guard {
   Survey survey_;
   View view_;
   Holding holding_;
+  Marks line_on_disk_ = holding_.known.marks;  ///< See Report.
   Current life_;
   Witnesses witnesses_{host_, life_.launch.roster,
                        std::bind_front(&Survey::ask_to_witness, &survey_)};

@@ -147,14 +147,20 @@ Obedience::Step Obedience::end(const Scene& scene) {
   return Step::found;
 }
 
-/// Keepers that have only noted the order would restart the old records if this disk were lost.
+/// Keepers whose disks lack the new line would restart the old records if this disk were lost. One
+/// that is still reading its copy writes only after that.
 Obedience::Step Obedience::confirm(const Scene& scene) const {
   if (!scene.is_keeper || (!is_announced(scene) && waited_ <= ending_limit)) return Step::wait;
   if (scene.unaware.empty()) return Step::conclude;
-  if (waited_ <= 3 * patience) return Step::wait;
+  const auto is_reading = [&](const NodeName& node) {
+    return scene.reports.contains(node) && scene.reports.at(node).state == State::opening;
+  };
+  if (waited_ <= (std::ranges::any_of(scene.unaware, is_reading) ? ending_limit : 3 * patience))
+    return Step::wait;
   fail(
-      "the records are replaced only on {}, since there is no answer from {} any more. That is "
-      "undone if its disk is lost before they are back, and `adhex status` warns until then",
+      "the records are replaced only on {}, since there is no answer from {} any more, or none "
+      "from their disks. That is undone if its disk is lost before they are back, and `adhex "
+      "status` warns until then",
       scene.self, fmt::join(scene.unaware, ", "));
 }
 

@@ -135,7 +135,7 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
   // The keepers may have noted it already.
   if (std::ranges::count(roster.marks, self.life) == 0) roster.marks.push_back(self.life);
   const Holding& own = scene.own().holding;
-  Past& past = roster.past = own.known.past;  // With `noted_by`, if an order is given again.
+  Past& past = roster.past = own.known.past;  // With `replaced`, if an order is given again.
   past.hand_to(self.life, own.known.position);
   past.order = self.life;
   past.ordered_at = order.given_at;
@@ -150,8 +150,12 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
       past.saved_in.insert(roster.cluster_life.id);
   }
   past.saved_in.insert(order.backup.past.saved_in.begin(), order.backup.past.saved_in.end());
-  for (const auto& [node, report] : scene.reports) {
-    if (report.holding.entered.has(self.life)) roster.past.noted_by.insert(node);
+  for (const NodeName& node : scene.keepers()) {
+    const auto found = scene.reports.find(node);
+    const bool is_in_force = found == scene.reports.end()
+                                 ? order.seed == Seed::backup && !planted("order-asks-nobody")
+                                 : found->second.state != State::apart;
+    if (is_in_force && node != scene.self) past.replaced.insert(node);
   }
   return {std::move(roster), self.life, true};
 }

@@ -375,7 +375,7 @@ void RealReplica::await(const Roster& roster, std::function<void(bool)> done) {
   background_.run(work, tell_outcome("note an order", std::move(done)));
 }
 
-void RealReplica::remember(const Roster& known) {
+void RealReplica::remember(const Roster& known, std::function<void(bool)> done) {
   const auto work = [this, known] {
     if (known.past.founder != 0 && known.past.founder != folder_.last_generation().founder)
       folder_.write_roster("generation", known);
@@ -383,7 +383,7 @@ void RealReplica::remember(const Roster& known) {
     if (!process_) set_copy_aside_for(known);
     return true;
   };
-  background_.run(work, log_failure("note the keepers"));
+  background_.run(work, tell_outcome("note the keepers", std::move(done)));
 }
 
 }  // namespace adhex::etcd

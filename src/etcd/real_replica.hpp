@@ -29,7 +29,7 @@ class RealReplica final : public Replica {
               std::function<void(std::optional<Roster>)> done) override;
   void hand_lead_to(Life life) override;
   void await(const Roster& roster, std::function<void(bool)> done) override;
-  void remember(const Roster& known) override;
+  void remember(const Roster& known, std::function<void(bool)> done) override;
 
   /// What the next seed() of a backup writes.
   void set_backup(std::shared_ptr<const Copy> backup) { backup_ = std::move(backup); }

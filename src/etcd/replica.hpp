@@ -54,7 +54,7 @@ class Replica {
   /// Notes it on disk as `entered`, and starts nothing.
   virtual void await(const Roster& roster, std::function<void(bool worked)> done) = 0;
   /// Notes it on disk as `known`. If no member runs, a copy that it sets back is set aside.
-  virtual void remember(const Roster& known) = 0;
+  virtual void remember(const Roster& known, std::function<void(bool worked)> done) = 0;
 };
 
 }  // namespace adhex::etcd

@@ -78,16 +78,16 @@ struct Past {
   std::uint64_t unused_mark = 0;  ///< Release 0.3.0 stored it.
   std::int64_t taken_over = 0;    ///< The last generation that an older release ran.
   std::int64_t ordered_at = 0;    ///< See Override::given_at.
-  /// Until its second voter: the keepers that noted its order, and may not know that it was
-  /// founded.
-  std::set<NodeName> noted_by;
+  /// Until its second voter: the keepers that its order has replaced, and that could restart the
+  /// old records. Those that `accept-loss` did not hear are gone, by the operator's word.
+  std::set<NodeName> replaced;
   Life founder = 0;  ///< Of this generation. It is 0 if an older release runs it.
   Saves saves;
   bool has_unsaved = false;  ///< A lone voter has changed jobs. That is saved once there are two.
   /// By founder, the last save that has a *receipt*: a later write which says that most keepers had
   /// that save. No save is confirmed to a user before its receipt is on most keepers' disks too.
   std::map<Life, std::int64_t> receipts;
-  ADHEX_FIELDS(saved_in, order, takeovers, taken_over, ordered_at, noted_by, unused_mark, founder,
+  ADHEX_FIELDS(saved_in, order, takeovers, taken_over, ordered_at, replaced, unused_mark, founder,
                saves, has_unsaved, receipts)
 
   /// `life` founds the generation that follows `last`.
@@ -155,7 +155,7 @@ struct Roster {
     LastSave& last = past.saves[past.founder];
     if (std::exchange(past.has_unsaved, false)) last.revision = 1;
     last.voters = hash_of_voters();
-    past.noted_by.clear();
+    past.replaced.clear();
   }
 
   /// A job was changed at this revision.
@@ -242,8 +242,9 @@ struct Report {
   int failures = 0;  ///< Of its etcd, since that last served.
   bool has_set_aside = false;
   bool is_named = false;  ///< The operator has given this process its name.
+  Marks line_on_disk;     ///< Those of `holding.known`, as far as a restart would find them.
   ADHEX_FIELDS(seat, state, founder, holding, warning, damage, keeps_up, orders, failures,
-               has_set_aside, is_named)
+               has_set_aside, is_named, line_on_disk)
 
   bool runs_a_member() const {
     return state == State::waiting || state == State::seeding || state == State::serving;

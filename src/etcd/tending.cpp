@@ -357,10 +357,10 @@ std::vector<NodeName> unaware_keepers(const Roster& roster, const Reports& repor
                                       const View& view, const Origin& origin) {
   std::vector<NodeName> unaware;
   std::size_t aware = 0;
-  for (const NodeName& node : roster.past.noted_by) {
+  for (const NodeName& node : roster.past.replaced) {
     const auto found = reports.find(node);
     const Member* member = find_member(view, node);
-    if (found != reports.end() && found->second.holding.known.marks == roster.marks) {
+    if (found != reports.end() && found->second.line_on_disk == roster.marks) {
       ++aware;
     } else if (member == nullptr || member->state != Member::State::left) {
       unaware.push_back(node);
@@ -368,7 +368,7 @@ std::vector<NodeName> unaware_keepers(const Roster& roster, const Reports& repor
   }
   if (unaware.empty()) return {};
   // With this node, they must outnumber the bad disks that three or five keepers bear.
-  const bool were_five = roster.past.noted_by.size() > 2 || wanted(roster, view, origin) >= 5;
+  const bool were_five = roster.past.replaced.size() > 2 || wanted(roster, view, origin) >= 5;
   if (aware >= (were_five ? 2 : 1)) unaware.clear();
   return unaware;
 }

@@ -75,9 +75,9 @@ bool is_only_witness(const NodeName& keeper, const Roster& roster, const View& v
 bool has_leaver(const Roster& roster, const View& view);
 bool all_voters_serve(const Roster& roster, const Reports& reports);
 
-/// The keepers that noted an order and must yet hear that it was carried out. Until then its line
-/// gets no second voter and saves nothing, since they would restart without it if its disk were
-/// lost.
+/// The keepers that an order has replaced, while too few of their disks say so. Until then it is
+/// not confirmed, and its line gets no second voter and saves nothing, since they would restart
+/// without it if its disk were lost.
 std::vector<NodeName> unaware_keepers(const Roster& roster, const Reports& reports,
                                       const View& view, const Origin& origin);
 

@@ -59,6 +59,8 @@ def test_a_result_is_done_only_while_a_copy_is_left(
     wait_until(lambda: cluster.json("results")["state"] == "refused")
     assert "no machine has" in cluster.json("status", job_id)["reason"]
     cluster.run("result", job_id, "--out", tmp_path / "during", code=3)
+    cluster.signal(taken[0].parents[2].name)
+    cluster.run("result", job_id, "--out", tmp_path / "beside-a-dead-machine", code=3)
 
     shutil.copy(tmp_path / "copy", taken[0])
     cluster.restart(taken[0].parents[2].name)

@@ -652,7 +652,7 @@ TEST_F(Lines, NorIfASnapshotOfItsDiskStoodIn) {
   start({0, 1});
   calm_down({0});
   node(1).replica->take_no_writes();
-  ASSERT_EQ(restore_quietly(0), "");
+  ASSERT_THAT(restore_quietly(0), HasSubstr("replaced only on n0"));
   const ModelDisk own = std::exchange(node(0).disk, snapshot);
   start({0, 1, 2});
   const std::vector<int> writes = served();
@@ -670,7 +670,7 @@ TEST_F(Lines, NorIfItWasGivenOnANodeThatIsNoKeeper) {
   start({0, 1});
   calm_down({3});
   for (const int index : {0, 1}) node(index).replica->take_no_writes();
-  ASSERT_EQ(restore_quietly(3), "");
+  ASSERT_THAT(restore_quietly(3), HasSubstr("replaced only on n3"));
   start({0, 1, 2});
   const std::vector<int> writes = served();
   start({3});
@@ -1022,6 +1022,24 @@ TEST_F(Lines, NorIsItConfirmedUntilThen) {
   }
 }
 
+TEST_F(Lines, NorWhileItIsOnlyInTheOtherKeepersMemory) {
+  for (const bool has_noted : {false, true}) {
+    begin(4);
+    kill({2});
+    cluster->set_lucky(true);
+    const Outcome outcome = give(0, cluster->contents());
+    const auto stops_now = [&] {
+      return has_noted ? node(1).disk.entered.voters() == 1 : !node(0).guard->is_keeper();
+    };
+    ASSERT_TRUE(cluster->world.run_until(stops_now, 20s));
+    node(1).replica->hangs = true;
+    EXPECT_THAT(wait_for(outcome), HasSubstr("replaced only on n0"));
+    EXPECT_FALSE(cluster->roster().is_for_saving());
+    start({2});  // Its disk will do, though it was off as the order came.
+    EXPECT_TRUE(cluster->world.run_until([&] { return cluster->roster().is_for_saving(); }, 150s));
+  }
+}
+
 TEST_F(Lines, NorUntilTwoOfFiveKeepersKnow) {
   begin(8, 5);
   calm_down({0});
@@ -1032,7 +1050,7 @@ TEST_F(Lines, NorUntilTwoOfFiveKeepersKnow) {
   pass(100s);
   // With empty disks in n0 and n1, which five keepers bear, the others would restart without it.
   EXPECT_FALSE(cluster->roster().is_for_saving());
-  EXPECT_THAT(warning(0), HasSubstr("until n2 can hear"));
+  EXPECT_THAT(warning(0), HasSubstr("until n2, n3, n4 can hear"));
   cut_off({"n3", "n4"});
   pass(30s);
   EXPECT_TRUE(cluster->roster().is_for_saving());

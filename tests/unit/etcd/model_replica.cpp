@@ -229,12 +229,13 @@ void ModelReplica::await(const Roster& roster, std::function<void(bool)> done) {
   });
 }
 
-void ModelReplica::remember(const Roster& known) {
-  later([this, known] {
-    if (is_read_only_) return;
+void ModelReplica::remember(const Roster& known, std::function<void(bool)> done) {
+  later([this, known, done = std::move(done)] {
+    if (is_read_only_) return done(false);
     if (known.past.founder != 0) disk_.last_generation = known.past;
     disk_.known = known;
     if (generation_ == nullptr) set_copy_aside_for(known);
+    done(true);
   });
 }
 

@@ -77,7 +77,7 @@ class ModelReplica final : public Replica {
               std::function<void(std::optional<Roster>)> done) override;
   void hand_lead_to(Life life) override;
   void await(const Roster& roster, std::function<void(bool)> done) override;
-  void remember(const Roster& known) override;
+  void remember(const Roster& known, std::function<void(bool)> done) override;
 
   /// Appends `value`, as a change of a job. With none, it is only the leader's heartbeat. Gives all
   /// that is then held, if that is confirmed.
