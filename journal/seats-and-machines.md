@@ -9,7 +9,7 @@ The flag `is_new` narrowed that window, and caused two hangs ([ushers-4](bugs/us
 
 | its name is | and it has |
 |---|---|
-| the seat's | the seat's disk, or the seat's machine, or its name from `--name` |
+| the seat's | the seat's disk, or the seat's machine, or a name that is [more than a guess](bugs/rolls-3.md) |
 | another, with no seat of its own | the seat's machine and the seat's address |
 
 It no longer matters how often the node has started, or what it has heard, so `is_new` is gone. A node that names itself at a listed address needs no leader's word.

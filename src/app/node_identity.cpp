@@ -12,6 +12,7 @@
 #include "client/discovery.hpp"
 #include "client/lasting_cluster.hpp"
 #include "client/link.hpp"
+#include "etcd/folder.hpp"
 #include "os/caller.hpp"
 #include "os/files.hpp"
 #include "os/socket.hpp"
@@ -23,6 +24,10 @@ constexpr int data_format = 1;
 
 /// It decides between the other two, for a node that is given no name.
 constexpr const char* third_identity = "identity-third";
+
+std::string identity_of(const os::ClusterConfig& cluster, const NodeName& name) {
+  return fmt::format("node {} of cluster {}, in data format {}\n", name, cluster.id, data_format);
+}
 
 NodeName name_in_file(const std::filesystem::path& file) {
   std::string word;
@@ -206,10 +211,10 @@ void identify_node(const os::ClusterConfig& cluster, os::HostSettings& settings)
 /// Another node's pieces and records would be taken for this one's, and then removed as garbage.
 /// But a keeper that stays away can stop a cluster, and one flipped bit can spell another node's
 /// name. So the folder says twice whose it is, and one sound copy mends the other.
-void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
-                       const std::filesystem::path& data) {
-  const std::string ours =
-      fmt::format("node {} of cluster {}, in data format {}\n", name, cluster.id, data_format);
+bool claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
+                       const std::filesystem::path& data, bool is_given) {
+  const std::string ours = identity_of(cluster, name);
+  const etcd::Folder folder(data);
   std::optional<std::string> failure;
   const auto read = [&](const char* file) -> std::string {
     try {
@@ -232,6 +237,7 @@ void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
   }
   if (first != ours && second != ours) {
     if (failure) fail("cannot tell whose folder {} is: {}", data.string(), *failure);
+    if (!is_given) folder.note_guessed_name();
     os::write_file(data / "identity", ours);
     os::write_file(data / "identity-again", ours);
   }
@@ -246,6 +252,15 @@ void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
       spdlog::warn("{} is damaged, and can't be written again: {}", file.string(), error.what());
     }
   }
+  if (is_given) folder.confirm_name();
+  return is_given || !folder.has_guessed_name();
+}
+
+/// A crash leaves one name or the other, since the copies go first.
+void rename_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
+                        const std::filesystem::path& data) {
+  for (const char* copy : {third_identity, "identity-again"}) std::filesystem::remove(data / copy);
+  os::write_file(data / "identity", identity_of(cluster, name));
 }
 
 }  // namespace adhex::app

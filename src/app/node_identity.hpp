@@ -11,8 +11,13 @@ namespace adhex::app {
 /// new one. The address is the listed one, or else that from which this machine reaches the others.
 void identify_node(const os::ClusterConfig& cluster, os::HostSettings& settings);
 
-/// Throws a bad-input Failure if the folder is another node's.
-void claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
-                       const std::filesystem::path& data);
+/// Throws a bad-input Failure if the folder is another node's. Returns whether the name is more
+/// than a guess: it `is_given` now, or was once, or it has had a seat among the keepers.
+bool claim_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
+                       const std::filesystem::path& data, bool is_given);
+
+/// For a node that has guessed its name wrongly. Its next start has `name`.
+void rename_data_folder(const os::ClusterConfig& cluster, const NodeName& name,
+                        const std::filesystem::path& data);
 
 }  // namespace adhex::app

@@ -14,6 +14,7 @@
 #include "base/pages.hpp"
 #include "control/memory_records.hpp"
 #include "etcd/keeper.hpp"
+#include "membership/aside_host.hpp"
 #include "model/speed_trial.hpp"
 #include "node/node.hpp"
 #include "os/archives.hpp"
@@ -161,8 +162,7 @@ std::unique_ptr<client::LocalCluster> start_local_cluster(const client::LocalNod
 }
 
 void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, const LastingNode& own) {
-  const etcd::KeeperSettings place{
-      .address = settings.address, .data = settings.data, .is_named = own.is_named};
+  etcd::KeeperSettings place{.address = settings.address, .data = settings.data};
   std::optional<NoticeClock> clock;
   if (own.notice > Duration{}) clock = start_notice_clock(own.notice);
   os::RealHost host(cluster, std::move(settings));
@@ -174,7 +174,16 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, const
   if (!clock) host.on_signal(SIGTERM, stop);
   host.end_process_after_stop(std::chrono::seconds(10));
   os::keep_to_folder(place.data);
-  claim_data_folder(cluster, host.name(), place.data);
+  place.is_named = claim_data_folder(cluster, host.name(), place.data, own.is_named);
+  place.take_name = [&cluster, data = place.data](const NodeName& name) {
+    spdlog::warn("this machine is the keeper {}, so the node starts again with that name", name);
+    try {
+      rename_data_folder(cluster, name, data);
+      os::restart_now();
+    } catch (const std::exception& error) {
+      spdlog::error("cannot take that name: {}", error.what());
+    }
+  };
 
   control::NodeSettings node =
       node_settings(host, cluster, place.address, share_out(own.memory, place.data));
@@ -200,7 +209,8 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, const
   etcd::Keeper keeper(host, cluster, place);
   host.leave_free([&] { return keeper.bytes_to_leave_free(); },
                   [&] { return keeper.bytes_for_records(); });
-  node::Node logic(host, keeper, node);
+  membership::AsideHost aside(host, [&] { return keeper.is_impostor(); });
+  node::Node logic(aside, keeper, node);
   const auto introduce = [&](const os::ListedNode& other) {
     logic.introduce(other.name, other.address);
     keeper.introduce(other.name, other.address);

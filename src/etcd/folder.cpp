@@ -21,6 +21,7 @@ constexpr int records_format = 1;
 constexpr int most_trash_folders = 100;
 constexpr std::string_view member_prefix = "member-";
 constexpr const char* first_start = "first-start";
+constexpr const char* guessed_name = "name-guessed";
 
 struct Envelope {
   int format = records_format;
@@ -218,6 +219,15 @@ bool Folder::is_first_start() const {
 void Folder::end_first_start() const {
   std::error_code stays;  // Beside records that are not the first generation's, it says nothing.
   fs::remove(file(first_start), stays);
+}
+
+void Folder::note_guessed_name() const { os::write_file(path_.parent_path() / guessed_name, ""); }
+
+bool Folder::has_guessed_name() const { return may_exist(path_.parent_path() / guessed_name); }
+
+void Folder::confirm_name() const {
+  std::error_code stays;  // The seat's disk and machine still speak for the node.
+  fs::remove(path_.parent_path() / guessed_name, stays);
 }
 
 void Folder::write_roster(const std::string& name, const Roster& roster) const {

@@ -69,6 +69,11 @@ class Folder {
   void note_first_start() const;
   bool is_first_start() const;
   void end_first_start() const;
+  /// A name that the node has picked itself is a guess, until it has had a seat or is given. The
+  /// note lies beside this folder, so that a guess stays one if the folder is lost.
+  void note_guessed_name() const;
+  bool has_guessed_name() const;
+  void confirm_name() const;
   void write_roster(const std::string& name, const Roster& roster) const;
   /// A crash leaves all of `member` or nothing.
   void remove(const std::filesystem::path& member) const;

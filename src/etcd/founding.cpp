@@ -63,15 +63,6 @@ NodeName source_among(const Reports& reports, const Report& best) {
   return source->seat.node;
 }
 
-/// Whether the node speaks for the keeper in `seat`. An address proves nothing, nor does a name
-/// that is listed for it: a new machine may have got both, while the keeper is only late. A node
-/// without the seat's disk counts among the bad disks.
-bool fills(const Report& report, const Seat& seat) {
-  const Seat& own = report.seat;
-  if (own.node != seat.node) return seat.is_on_machine_of(own) && own.address == seat.address;
-  return own.disk == seat.disk || seat.is_on_machine_of(own) || report.is_named;
-}
-
 /// A node that has named itself loses that name with its disk, so another may fill its seat.
 NodeName node_for(const Seat& seat, const Roster& roster, const Reports& reports) {
   if (reports.contains(seat.node)) return seat.node;
@@ -137,6 +128,13 @@ std::vector<NodeName> dispensable(const std::set<NodeName>& strays, const Roster
   return nodes;
 }
 
+/// Three of five hold each write, so one may be absent and another have an old disk. A keeper that
+/// is back with a hung disk is no more than the one bad disk that three bear.
+bool can_do_without(const NodeName& node, const Roster& roster, const Reports& reports) {
+  const bool is_back = reports.contains(node) && !is_impostor(reports.at(node), roster);
+  return roster.has(node) && roster.voters() >= (is_back ? 3U : 5U);
+}
+
 Verdict conclude(Verdict verdict, Verdict::Kind kind, std::string reason) {
   verdict.kind = kind;
   verdict.reason = std::move(reason);
@@ -189,8 +187,7 @@ Verdict judge_restart(const Origin& origin, const Reports& reports, bool canvass
     for (const NodeName& node : missing) verdict.needed.erase(node);
     return conclude(verdict, Verdict::Kind::found, "");
   }
-  // Three of five hold each write, so one may be absent and another have an old disk.
-  if (missing.size() == 1 && bad_disks_survived(roster) > 1 && roster.has(missing.front()) &&
+  if (missing.size() == 1 && can_do_without(missing.front(), roster, reports) &&
       long_silent.contains(missing.front()) && !doubt(roster, reports) &&
       !was_about_to_found(missing.front(), roster, reports)) {
     verdict.passed_over = missing.front();
@@ -256,6 +253,18 @@ Launch launch_of(const Verdict& verdict, const Origin& origin, const Reports& re
   past.hand_to(founder, verdict.roster.position);
   if (roster.voters() > 1) roster.count_saves();
   return {std::move(roster), founder, true};
+}
+
+bool fills(const Report& report, const Seat& seat) {
+  const Seat& own = report.seat;
+  if (own.node != seat.node) return seat.is_on_machine_of(own) && own.address == seat.address;
+  return own.disk == seat.disk || seat.is_on_machine_of(own) || report.is_named;
+}
+
+bool is_impostor(const Report& report, const Roster& roster) {
+  return std::ranges::any_of(roster.seats, [&](const Seat& seat) {
+    return seat.node == report.seat.node && seat.votes() && !fills(report, seat);
+  });
 }
 
 std::vector<Seat> holders(const Roster& roster) {

@@ -30,7 +30,8 @@ struct Verdict {
 };
 
 /// `canvassed`: all nodes have been asked for long enough that the silent ones can be passed over.
-/// `long_silent`: keepers that have been silent or hung for long enough to count as bad disks.
+/// `long_silent`: keepers that have been silent, hung or impostors for long enough to count as bad
+/// disks. Of those, only one that has answered all along is in `reports`.
 /// `strays`: see Standoff.
 Verdict judge(const Origin& origin, const Reports& reports, bool canvassed,
               const std::set<NodeName>& long_silent, const std::set<NodeName>& strays);
@@ -38,6 +39,15 @@ Verdict judge(const Origin& origin, const Reports& reports, bool canvassed,
 /// What the source of a verdict to found launches.
 Launch launch_of(const Verdict& verdict, const Origin& origin, const Reports& reports,
                  std::int64_t next_generation);
+
+/// Whether the node speaks for the keeper in `seat`. An address proves nothing, nor does a name
+/// that is listed for it: a new machine may have got both, while the keeper is only late. A node
+/// without the seat's disk counts among the bad disks.
+bool fills(const Report& report, const Seat& seat);
+
+/// Whether it has a voter's name without filling its seat. It then counts as silent, and stays out
+/// of the cluster, until that seat is gone.
+bool is_impostor(const Report& report, const Roster& roster);
 
 /// The seats that a restart waits for. A learner is in no quorum, and a lone voter has every write.
 std::vector<Seat> holders(const Roster& roster);

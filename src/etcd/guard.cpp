@@ -206,6 +206,25 @@ bool Guard::follows(const Line& line) const {
   return knows_its_line() && !is_rival && etcd::follows(line_of(holding_), line);
 }
 
+void Guard::check_name() {
+  const bool is_now =
+      etcd::is_impostor({.seat = seat(), .is_named = settings_.is_named}, holding_.known);
+  if (std::exchange(is_impostor_, is_now) || !is_now) return;
+  spdlog::warn(
+      "records: the keeper {} is another machine, so this node stays out while that one has its "
+      "seat. To take its place, give that --name",
+      host_.name());
+}
+
+std::optional<NodeName> Guard::name_of_its_machine() const {
+  if (!is_impostor()) return std::nullopt;
+  std::vector<Seat> seats = holding_.known.seats;
+  std::erase_if(seats, [this](const Seat& other) { return !other.is_on_machine_of(seat()); });
+  if (seats.size() != 1 || !survey_.silent_for(rival_patience).contains(seats.front().node))
+    return std::nullopt;
+  return seats.front().node;
+}
+
 /// A running member may save at any moment. So it is ended first, and its copy is then judged too.
 void Guard::face_rivals() {
   const std::set<NodeName> silent = survey_.silent_for(rival_patience);
@@ -225,6 +244,7 @@ void Guard::face_rivals() {
 
 void Guard::tick(Duration period) {
   face_rivals();
+  check_name();
   if (obedience_) advance_order(period);
   const Reports reports = survey_.reports();
   if (life_.state == State::idle) {
@@ -325,13 +345,17 @@ std::set<NodeName> Guard::whom_to_ask(const Reports& reports) {
   return nodes;
 }
 
+Seat Guard::seat() const {
+  return {.node = host_.name(),
+          .address = settings_.address,
+          .life = life_.id,
+          .disk = holding_.disk,
+          .machine = settings_.machine,
+          .instance = settings_.instance};
+}
+
 Report Guard::report() const {
-  Report own{{.node = host_.name(),
-              .address = settings_.address,
-              .life = life_.id,
-              .disk = holding_.disk,
-              .machine = settings_.machine,
-              .instance = settings_.instance},
+  Report own{seat(),
              life_.state,
              life_.launch.founder,
              holding_,
@@ -361,7 +385,8 @@ std::string Guard::warning(const Reports& reports) const {
     if (!unaware.empty())
       return fmt::format(
           "only {} keeps the records, and nothing is saved until {} can hear that they were "
-          "replaced, and can write that to disk. If those are gone for good, `adhex cluster forget` them",
+          "replaced, and can write that to disk. If those are gone for good, `adhex cluster "
+          "forget` them",
           host_.name(), fmt::join(unaware, ", "));
     return risk_of(life_.launch.roster, reports, life_.failing.size());
   }
@@ -418,6 +443,7 @@ void Guard::learn(const Roster& known) {
   if (!is_later(known, before)) return;
   const bool changed = known.seats != before.seats || known.marks != before.marks;
   if (changed) survey_.introduce(known);
+  if (changed) check_name();
   const bool has_saved = is_keeper() && known.past.saves != before.past.saves;
   if (changed || has_saved || host_.now() - remembered_at_ >= remember_period) {
     remembered_at_ = host_.now();
@@ -427,9 +453,10 @@ void Guard::learn(const Roster& known) {
 }
 
 void Guard::remember() {
-  replica_.remember(holding_.known, lifetime_.bind([this, marks = holding_.known.marks](bool worked) {
-    if (worked) line_on_disk_ = marks;
-  }));
+  replica_.remember(holding_.known,
+                    lifetime_.bind([this, marks = holding_.known.marks](bool worked) {
+                      if (worked) line_on_disk_ = marks;
+                    }));
 }
 
 void Guard::begin_life(Duration delay) {
@@ -475,9 +502,17 @@ void Guard::consider_founding(Reports reports, Duration period) {
     life_.verdict = {};
     return;
   }
-  // A node whose disk hangs is of no more use than one that is off.
+  // A node whose disk hangs is of no more use than one that is off, but is known not to be late.
   const std::set<NodeName> unready = survey_.unready_for(restart_patience);
-  for (const NodeName& node : unready) reports.erase(node);
+  std::map<NodeName, Duration> hung = std::exchange(life_.hung, {});
+  for (auto& [node, report] : reports) {
+    if (report.state != State::opening) continue;
+    life_.hung[node] = hung[node] + period;
+    if (unready.contains(node)) report.holding = {};
+  }
+  for (const NodeName& node : unready) {
+    if (!life_.hung.contains(node) || life_.hung.at(node) < restart_patience) reports.erase(node);
+  }
   life_.verdict = judge(settings_.origin, reports,
                         life_.canvassed >= canvass_time + time_to_ask_all(settings_.origin),
                         unready, standoff_.strays);
@@ -517,7 +552,7 @@ void Guard::enter(const Launch& launch, Seed seed) {
   become(State::waiting);
   survey_.forget();
   survey_.introduce(launch.roster);
-  replica_.start(report().seat, launch);
+  replica_.start(seat(), launch);
 }
 
 /// A disk that hangs may hold up the very call that would show it.

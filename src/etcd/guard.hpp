@@ -55,6 +55,10 @@ class Guard {
   /// Of its member.
   Line line() const;
   bool follows(const Line& line) const;
+  /// See founding.hpp.
+  bool is_impostor() const { return is_impostor_; }
+  /// For an impostor: the name of its own machine's empty seat.
+  std::optional<NodeName> name_of_its_machine() const;
 
   /// Gets nothing once the ordered generation serves, and no lost disk can bring back the one
   /// before. Otherwise it gets the reason.
@@ -88,7 +92,8 @@ class Guard {
     Duration seats_changed{};                     ///< When, or when a keeper's node restarted.
     /// Keepers that have just restarted or got their seats, until they are heard to serve.
     std::set<NodeName> awaited;
-    std::set<NodeName> failing;  ///< See RecordsHealth.
+    std::set<NodeName> failing;         ///< See RecordsHealth.
+    std::map<NodeName, Duration> hung;  ///< For which each has been heard to read its disk.
     Verdict verdict;
     std::string damage;
     Duration damaged_for{};
@@ -109,7 +114,9 @@ class Guard {
   void witness(Life life, const Callback& answer) const;
   std::optional<NodeName> first_awaited() const;
   Duration next_period() const;
+  Seat seat() const;
   Report report() const;
+  void check_name();
   std::string warning(const Reports& reports) const;
   bool knows_its_line() const { return has_read_disk_ || !holding_.known.seats.empty(); }
   void hear_of(const NodeName& from, const Roster& known);
@@ -164,6 +171,7 @@ class Guard {
   Current life_;
   Witnesses witnesses_{host_, life_.launch.roster,
                        std::bind_front(&Survey::ask_to_witness, &survey_)};
+  bool is_impostor_ = false;
   bool has_read_disk_ = false;    ///< Or has tried, and failed.
   std::set<NodeName> strangers_;  ///< They follow rival lines.
   std::set<NodeName> introduced_;

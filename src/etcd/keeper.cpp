@@ -60,7 +60,10 @@ struct Keeper::Parts {
         calls(host, calling_threads),
         claim_calls(host, calling_threads) {
     lifetime.repeat(host, allowance_period, [this] { measure_allowance(); });
-    lifetime.repeat(host, order_period, [this] { look_for_order(); });
+    lifetime.repeat(host, order_period, [this, take_name = settings.take_name] {
+      look_for_order();
+      if (const auto name = guard.name_of_its_machine()) take_name(*name);
+    });
   }
   ~Parts() { gateway.close(); }
 
@@ -175,6 +178,8 @@ std::uint64_t Keeper::bytes_for_records() const { return parts_->allowance.whole
 void Keeper::introduce(const NodeName& node, const std::string& address) {
   parts_->guard.introduce(node, address);
 }
+
+bool Keeper::is_impostor() const { return parts_->guard.is_impostor(); }
 
 bool Keeper::is_keeper() const { return parts_->guard.is_keeper(); }
 

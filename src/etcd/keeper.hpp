@@ -21,7 +21,9 @@ struct KeeperSettings {
   /// How long the views must show a keeper down before another node takes its place.
   Duration patience = std::chrono::seconds(10);
   Duration scrub_period = std::chrono::seconds(30);
-  bool is_named = false;  ///< The operator has given this process its name.
+  bool is_named = false;  ///< See Report.
+  /// The node has guessed its name wrongly, and should start again with this one.
+  std::function<void(const NodeName&)> take_name = [](const NodeName& /*name*/) {};
 };
 
 class Keeper final : public Records {
@@ -37,6 +39,9 @@ class Keeper final : public Records {
 
   /// See Guard::introduce().
   void introduce(const NodeName& node, const std::string& address);
+
+  /// Whether its name is that of a keeper on another machine.
+  bool is_impostor() const;
 
   bool is_keeper() const override;
   void load(const std::string& prefix,

@@ -169,6 +169,7 @@ void RealReplica::start(const Seat& self, const Launch& launch) {
     try {
       make_way_for(launch.roster);
       folder_.write_roster("entered", entered_ = launch.roster);
+      folder_.confirm_name();
       process_.emplace(server_.member(self, launch, tls_));
     } catch (const std::exception& error) {
       start_failure_ = error.what();

@@ -241,7 +241,7 @@ struct Report {
   std::map<NodeName, std::uint64_t> orders;
   int failures = 0;  ///< Of its etcd, since that last served.
   bool has_set_aside = false;
-  bool is_named = false;  ///< The operator has given this process its name.
+  bool is_named = false;  ///< Its name is the operator's, or has had a seat in its folder.
   Marks line_on_disk;     ///< Those of `holding.known`, as far as a restart would find them.
   ADHEX_FIELDS(seat, state, founder, holding, warning, damage, keeps_up, orders, failures,
                has_set_aside, is_named, line_on_disk)

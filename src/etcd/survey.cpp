@@ -1,6 +1,7 @@
 #include "etcd/survey.hpp"
 
 #include "base/codec.hpp"
+#include "etcd/founding.hpp"
 #include "etcd/lines.hpp"
 
 namespace adhex::etcd {
@@ -11,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration freshness = 3s;
 /// A node that is silent for this long may have moved.
 constexpr Duration missed_after = 1s;
+/// For a keeper that has moved, until the leader has given up its former address.
+constexpr Duration time_to_be_admitted = 10s;
 
 struct Question {
   std::uint64_t round = 0;
@@ -217,6 +220,16 @@ bool Survey::speaks_for(const NodeName& node, const Process& process) {
   });
 }
 
+/// A view may still lead to the address that a keeper has left. An impostor's answer from there
+/// would show that keeper's life as over, and cost it its seat.
+bool Survey::may_hide_its_keeper(const Report& report) const {
+  const Roster known = hooks_.own().holding.known;
+  const NodeName& node = report.seat.node;
+  return is_impostor(report, known) &&
+         std::ranges::find(known.seats, node, &Seat::node)->address != report.seat.address &&
+         !silent_for(time_to_be_admitted).contains(node);
+}
+
 /// At random, since a fixed turn could keep step with the dials that time out.
 void Survey::try_another_address(const NodeName& node) {
   const auto found = suggested_.find(node);
@@ -250,7 +263,8 @@ void Survey::receive(const NodeName& from, const Bytes& bytes) {
   const auto on_answer = [&](const SurveyAnswer& answer) {
     if (answer.round != round_) return;
     const Seat& seat = answer.report.seat;
-    if (speaks_for(from, {seat.disk, seat.address})) take(from, {answer.asked, answer.report});
+    if (speaks_for(from, {seat.disk, seat.address}) && !may_hide_its_keeper(answer.report))
+      take(from, {answer.asked, answer.report});
     for (const auto& [node, address] : answer.addresses) {
       suggest(node, address);
       seen_[node] = address;
@@ -274,12 +288,14 @@ void Survey::take(const NodeName& from, Heard heard) {
     return;
   }
   silence_.erase(from);
-  if (heard.report->state != Report::State::opening) unreadiness_.erase(from);
   heard_from(from, heard.report->seat.address);
   const Holding& holding = heard.report->holding;
   if (holding.copy) introduce(*holding.copy);
   introduce(holding.entered);
   hooks_.heard_of(from, line_of(holding));
+  if (heard.report->state != Report::State::opening &&
+      !is_impostor(*heard.report, hooks_.own().holding.known))
+    unreadiness_.erase(from);
   heard.took = host_.now() - heard.asked;
   heard_[from] = std::move(heard);
 }

@@ -50,7 +50,7 @@ class Survey {
   Duration round_trip(const NodeName& node) const;
   /// Those that have left questions unanswered for this long.
   std::set<NodeName> silent_for(Duration span) const;
-  /// Those that have been silent or reading their disks for this long.
+  /// Those that have been silent, reading their disks or impostors for this long.
   std::set<NodeName> unready_for(Duration span) const;
 
   /// Either cluster.toml or the records may be out of date. So a node is tried at each address that
@@ -82,6 +82,7 @@ class Survey {
   };
   void receive(const NodeName& from, const Bytes& bytes);
   bool speaks_for(const NodeName& node, const Process& process);
+  bool may_hide_its_keeper(const Report& report) const;
   void take(const NodeName& from, Heard heard);
   void heard_from(const NodeName& node, const std::string& address);
   void try_another_address(const NodeName& node);

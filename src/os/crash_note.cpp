@@ -100,6 +100,10 @@ void restart_after_notes(std::string_view inherited) {
   restarts = true;
 }
 
+void restart_now() {
+  if (restarts && !is_leaving) ::sem_post(&noted);
+}
+
 void never_restart() { is_leaving = true; }
 
 void crash_if_in_job() {

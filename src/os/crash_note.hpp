@@ -14,6 +14,8 @@ std::optional<std::uint64_t> keep_crash_note(const std::filesystem::path& file);
 /// From now on, a process that has left a note becomes its program anew, with the same id and
 /// arguments. So no job takes a node away. The option `inherited` and its value are left out.
 void restart_after_notes(std::string_view inherited);
+/// Does that now, without a note.
+void restart_now();
 /// For a process that was told to end, since the new one would not know that.
 void never_restart();
 

@@ -188,22 +188,41 @@ def test_a_stranger_is_refused_at_a_listed_address_that_it_found_itself(tmp_path
     assert f"give --name {made['nodes'][0]}" in said.stderr
 
 
-def test_another_machine_fills_a_keepers_seat_only_by_its_name(start_node, job, tmp_path):
+@pytest.fixture
+def machine(tmp_path):
+    """The words that run a command as if on another machine."""
     (tmp_path / "id").write_text("another installation\n")
     swap = f'mount --bind "{tmp_path}/id" /etc/machine-id && exec "$@"'
     machine = ["unshare", "--map-root-user", "--mount", "sh", "-c", swap, "sh"]
     if subprocess.run([*machine, "true"]).returncode != 0:
         pytest.skip("needs a mount namespace")
+    return machine
+
+
+def test_a_folder_that_has_had_a_seat_fills_it_on_another_machine(
+    start_node, machine, job, tmp_path
+):
+    with lasting_cluster(tmp_path / "c", 3) as cluster:
+        made = cluster.submit(job)
+    shutil.rmtree(cluster.data("n0") / "records")
+    for name in "n0", "n1", "n2":
+        start_node(cluster.file, cluster.data(name), machine=machine)
+    cluster.result(made, tmp_path / "out")
+
+
+def test_another_machine_fills_a_keepers_seat_only_by_its_name(start_node, machine, job, tmp_path):
     with lasting_cluster(tmp_path / "c", 3) as cluster:
         made = cluster.submit(job)
         address = cluster.member("n0")["address"]
     for name in "n1", "n2":
         start_node(cluster.file, cluster.data(name))
-    nameless = start_node(cluster.file, "new", "--address", address, machine=machine)
-    wait_until(lambda: "generation" in (tmp_path / "new.log").read_text() or asks_for_n0(cluster))
-    assert all(asks_for_n0(cluster) for _ in range(3))
-    nameless.terminate()
-    nameless.wait()
+    log = tmp_path / "new.log"
+    for _ in range(2):  # The second time, its folder has the name.
+        nameless = start_node(cluster.file, "new", "--address", address, machine=machine)
+        wait_until(lambda: "generation" in log.read_text() or asks_for_n0(cluster))
+        assert all(asks_for_n0(cluster) for _ in range(3))
+        nameless.terminate()
+        nameless.wait()
     start_node(cluster.file, "new", "--name", "n0", machine=machine)
     cluster.result(made, tmp_path / "out")
 

@@ -156,6 +156,89 @@ TEST_F(GuardStory, ANewMachineThatIsGivenAKeepersNameFillsItsSeat) {
   EXPECT_TRUE(cluster->takes_a_write(30s));
 }
 
+TEST_F(GuardStory, OneThatOnlyTookThatNameKeepsNoFourOfFiveWaiting) {
+  begin(5, 5);
+  kill({1, 2, 3, 4});
+  empty({0});
+  node(0).hardware += 2;
+  start({0, 1, 2, 3, 4});
+  EXPECT_FALSE(cluster->takes_a_write(55s));
+  EXPECT_TRUE(cluster->takes_a_write(30s));
+}
+
+TEST_F(GuardStory, ItStaysOutWhileThatKeeperHasItsSeat) {
+  begin(3);
+  kill({1, 2});
+  empty({0});
+  node(0).hardware += 2;
+  start({0, 1, 2});
+  EXPECT_FALSE(cluster->takes_a_write(100s));
+  EXPECT_FALSE(node(1).guard->is_impostor());
+  EXPECT_TRUE(node(0).guard->is_impostor());
+  EXPECT_EQ(node(0).guard->name_of_its_machine(), std::nullopt);
+}
+
+TEST_F(GuardStory, ButItReplacesAKeeperThatStaysSilentInAClusterThatServes) {
+  begin(3);
+  empty({0});
+  node(0).hardware += 2;
+  node(0).address = "@old";  // The keeper may still run, where no view leads yet.
+  start({0});
+  pass(8s);
+  EXPECT_TRUE(node(0).guard->is_impostor());
+  pass(20s);
+  EXPECT_TRUE(node(0).guard->is_keeper());
+  EXPECT_FALSE(node(0).guard->is_impostor());
+}
+
+TEST_F(GuardStory, AnEmptiedKeeperThatTookAnothersNameFindsItsOwn) {
+  begin(3);
+  kill({1, 2});
+  empty({0});
+  node(0).hardware = node(0).instance = node(1).hardware;
+  start({0, 2});
+  pass(10s);
+  EXPECT_EQ(node(0).guard->name_of_its_machine(), "n1");
+  start({1});  // It was only late, on the same machine.
+  pass(2s);
+  EXPECT_EQ(node(0).guard->name_of_its_machine(), std::nullopt);
+}
+
+TEST_F(GuardStory, TwoOfThreeRestartIfTheThirdIsBackWithAHungDisk) {
+  begin(3);
+  kill({0, 1, 2});
+  pass(1s);
+  start({0, 1, 2});
+  node(0).replica->hangs = true;
+  EXPECT_FALSE(cluster->takes_a_write(55s));
+  EXPECT_TRUE(cluster->takes_a_write(30s));
+  kill({0});
+  start({0});
+  pass(30s);
+  EXPECT_TRUE(node(0).guard->is_keeper());
+}
+
+TEST_F(GuardStory, ALateThirdStillGetsItsMinuteToReadItsDisk) {
+  leave_the_last_writes_to_n0(3);
+  start({1, 2});
+  pass(100s);
+  start({0});
+  node(0).replica->hangs = true;
+  EXPECT_FALSE(cluster->takes_a_write(50s));
+  kill({0});
+  start({0});
+  EXPECT_TRUE(cluster->takes_a_write());
+}
+
+TEST_F(GuardStory, TwoOfThreeWaitForAHungDiskIfOneOfThemHasLostItsOwn) {
+  begin(3);
+  kill({0, 1, 2});
+  empty({1});
+  start({0, 1, 2});
+  node(0).replica->hangs = true;
+  EXPECT_FALSE(cluster->takes_a_write(100s));
+}
+
 TEST_F(GuardStory, AnotherNodeOfALateKeepersMachineDoesNotStandInForIt) {
   leave_the_last_writes_to_n0(4);
   node(3).hardware = node(0).hardware;
