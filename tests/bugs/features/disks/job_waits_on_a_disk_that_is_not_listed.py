@@ -15,7 +15,7 @@ CONTROL, EMPTY = "control" in sys.argv[1:], {"nodes": []}
 
 with lab(4, shim=CONTROL) as c:
     start(c)
-    file = job(c.root / "job", shape=(48, 48, 24), steps=3000, blocks=(4, 2, 1))
+    file = job(c.root / "job", shape=(48, 48, 24), steps=15000, blocks=(4, 2, 1))
     file.write_text('accept=["unreached-tissue","no-capture","clock"]\n' + file.read_text())
     id = c.submit(file)
     before = until(lambda: (s := c.status(id)) and s["saved_step"] and s, 90)
