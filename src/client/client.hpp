@@ -115,7 +115,8 @@ class Client {
   }
   void change(const NodeName& node, jobs::ChangeNode::Action action);
 
-  int streams() const { return link_.streams(); }
+  /// The threads that fetch and write a result.
+  int streams() const;
   /// For the calls from now on: see Patience::timeout.
   void set_timeout(std::optional<Duration> timeout) { link_.set_timeout(timeout); }
 

@@ -77,7 +77,7 @@ Routine Runner::finish(sweep::Names outputs) {
   co_await stages.run(std::move(ops), totals);
   evaluator.add_digests_of_frames(totals);
   outcome.digest = sealed_digest(totals, outcome);
-  if (assignment.job.kind != JobKind::fit) outcome.digests = totals.digests;
+  outcome.digests = totals.digests;
   co_await await_kept();
   outcome.manifest = saves.result_manifest();
   outcome.saved = !assignment.single_machine;

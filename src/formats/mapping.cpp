@@ -1,8 +1,10 @@
 #include "formats/mapping.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -80,6 +82,17 @@ Writable reserve(const Descriptor& file, const std::string& name, std::uint64_t 
   return {map(file, size, PROT_READ | PROT_WRITE), size};
 }
 
+/// Takes the room too where that costs nothing, so that a full disk shows before any download. In
+/// memory it would fill every page. Returns whether all went well.
+bool lengthen(const Descriptor& file, off_t size) {
+  struct statfs system {};
+  if (::fstatfs(file.get(), &system) == 0 && system.f_type != TMPFS_MAGIC) {
+    if (::fallocate(file.get(), 0, 0, size) == 0) return true;
+    if (errno == ENOSPC || errno == EDQUOT) return false;
+  }
+  return ::lseek(file.get(), 0, SEEK_END) >= size || ::ftruncate(file.get(), size) == 0;
+}
+
 }  // namespace
 
 Bytes map_file(const std::filesystem::path& path) {
@@ -101,6 +114,38 @@ Writable map_for_writing(const std::filesystem::path& path, std::uint64_t size) 
   return reserve(Descriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666)), path, size);
 }
 
+Writable map_for_streaming(const std::filesystem::path& path, std::uint64_t size) {
+  const Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
+  if (!file) fail("cannot write {}: {}", path.string(), describe(errno));
+  if (!lengthen(file, static_cast<off_t>(size)))
+    fail("cannot write {} bytes to {}: {}", size, path.string(), describe(errno));
+  return {map(file, size, PROT_READ), size};
+}
+
+FileWriter::FileWriter(const std::filesystem::path& path)
+    : path_(path), file_(::open(path.c_str(), O_WRONLY | O_CLOEXEC)) {
+  if (!file_) fail_to_write();
+}
+
+void FileWriter::write(std::uint64_t offset, std::span<const std::byte> bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t count =
+        ::pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count < 0 && errno == EINTR) continue;
+    if (count <= 0) fail_to_write();
+    bytes = bytes.subspan(count);
+    offset += count;
+  }
+}
+
+void FileWriter::close() {
+  if (::close(file_.release()) != 0 && errno != EINTR) fail_to_write();
+}
+
+void FileWriter::fail_to_write() const {
+  fail("cannot write {}: {}", path_.string(), describe(errno));
+}
+
 Writable make_scratch(std::uint64_t size) {
   if (size <= largest_scratch_in_memory) {
     const auto room = std::make_shared<std::vector<char>>(size);
@@ -113,6 +158,11 @@ Writable make_scratch(std::uint64_t size) {
 }
 
 void trim_mappings() { Mappings::all().trim(); }
+
+void begin_sync(const std::filesystem::path& path) {
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file) ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+}
 
 void sync_to_disk(const std::filesystem::path& path) {
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));

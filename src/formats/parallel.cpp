@@ -21,6 +21,8 @@ int usable_cores() {
 
 }  // namespace
 
+int threads_for(int threads) { return threads > 0 ? threads : std::min(usable_cores(), 32); }
+
 void parallel_for(std::size_t count, int threads, const std::function<void(std::size_t)>& work) {
   std::atomic<std::size_t> next = 0;
   std::mutex mutex;
@@ -36,7 +38,7 @@ void parallel_for(std::size_t count, int threads, const std::function<void(std::
       }
     }
   };
-  const std::size_t wanted = threads > 0 ? threads : std::min(usable_cores(), 16);
+  const std::size_t wanted = threads_for(threads);
   {
     std::vector<std::jthread> others;
     for (std::size_t i = 1; i < std::min(wanted, count); ++i) others.emplace_back(take_turns);

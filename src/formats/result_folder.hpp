@@ -54,9 +54,11 @@ struct Result {
   std::set<int> unlisted;  ///< The beats whose recorded points were found to be lost.
   std::set<std::string>
       lacking;  ///< The arrays that are left out, since an input of theirs is lost.
-  /// If it is set, other arrays are left out where that can be done.
+  /// If it is set, other arrays are left out, but for those that a wanted predicted map is made of.
   std::optional<std::set<std::string>> wanted;
   MapScores predicted;  ///< Known once the arrays are made.
+
+  bool wants(const std::string& array) const { return !wanted || wanted->contains(array); }
 };
 
 /// One of a result's files: an output, or the three components of fitted fibres as its last axis.

@@ -1,12 +1,26 @@
 #include "grid/cells.hpp"
 
 #include <algorithm>
+#include <cstring>
 #include <functional>
 
 namespace adhex {
 namespace {
 
 using Flags = std::vector<std::uint8_t>;
+
+/// Eight flags at a time, so `combine` must keep its bytes apart. `out` may be `left`.
+void combine_flags(const std::uint8_t* left, const std::uint8_t* right, std::size_t count,
+                   std::uint8_t* out, const auto& combine) {
+  std::size_t i = 0;
+  for (std::uint64_t one = 0, other = 0; i + sizeof one <= count; i += sizeof one) {
+    std::memcpy(&one, left + i, sizeof one);
+    std::memcpy(&other, right + i, sizeof other);
+    one = combine(one, other);
+    std::memcpy(out + i, &one, sizeof one);
+  }
+  for (; i < count; ++i) out[i] = static_cast<std::uint8_t>(combine(left[i], right[i]));
+}
 
 /// One byte for each cell of `frame`, which reaches one cell beyond `known` at a wall.
 Flags tissue_in(const Box& frame, const Box& known, const Bytes& mask) {
@@ -40,25 +54,23 @@ Cells::Cells(const Grid& grid, const Box& owned, int depth, const Bytes& mask)
                                            static_cast<std::size_t>(step[2])};
   // Both tests separate by axis. What runs over the frame's edge reaches no padded cell.
   Flags active = tissue_in(frame, mask_box(grid, owned, depth), mask);
-  Flags before;
   for (const std::size_t stride : strides) {
-    before = active;
-    std::transform(before.begin() + stride, before.end(), before.begin(), active.begin(),
-                   std::bit_and());
+    combine_flags(active.data(), active.data() + stride, active.size() - stride, active.data(),
+                  std::bit_and());
   }
   Flags corners = active;
+  Flags before;
   for (const std::size_t stride : strides) {
     before = corners;
-    std::transform(before.begin() + stride, before.end(), before.begin(), corners.begin() + stride,
-                   std::plus());
+    combine_flags(before.data() + stride, before.data(), before.size() - stride,
+                  corners.data() + stride, std::plus());
   }
   flags_.resize(padded_.size());
   Box{padded_.lo, {padded_.hi[0], padded_.hi[1], padded_.lo[2] + 1}}.for_each([&](Index first) {
-    const auto row = corners.begin() + frame.index(first);
-    std::transform(
-        row, row + padded_.extent(2), active.begin() + frame.index(first),
-        flags_.begin() + padded_.index(first),
-        [](std::uint8_t count, std::uint8_t is_active) { return count | is_active * active_bit; });
+    combine_flags(&corners[frame.index(first)], &active[frame.index(first)], padded_.extent(2),
+                  &flags_[padded_.index(first)], [](std::uint64_t count, std::uint64_t is_active) {
+                    return count | is_active * active_bit;
+                  });
   });
   owned_rows_ = find_rows(owned_);
   padded_rows_ = find_rows(padded_);
@@ -73,8 +85,9 @@ Cells::Rows Cells::find_rows(const Box& box) const {
       const std::uint8_t* end = row + box.extent(2);
       for (const std::uint8_t* last = row; last != end;) {
         const std::uint8_t* first = std::find_if(last, end, [](auto flag) { return flag != 0; });
-        last = std::find(first, end, 0);
-        if (first == last) break;
+        if (first == end) break;
+        last = static_cast<const std::uint8_t*>(std::memchr(first, 0, end - first));
+        if (last == nullptr) last = end;
         rows.spans.push_back({box.lo[2] + static_cast<int>(first - row),
                               box.lo[2] + static_cast<int>(last - row), rows.count});
         rows.count += last - first;

@@ -10,6 +10,16 @@
 
 namespace adhex::kriging {
 
+Box Lattice::boxes_of(const Grid& grid, const Index& stride) {
+  return {{}, box_of(grid.shape - Index{1, 1, 1}, stride) + Index{1, 1, 1}};
+}
+
+Box Lattice::cells_of(const Index& box, const Index& stride) {
+  Index first;
+  for (int axis = 0; axis < 3; ++axis) first[axis] = box[axis] * stride[axis] - stride[axis] / 2;
+  return {first, first + stride};
+}
+
 Index Lattice::box_of(const Index& cell, const Index& stride) {
   Index box;
   for (int axis = 0; axis < 3; ++axis) box[axis] = (cell[axis] + stride[axis] / 2) / stride[axis];
@@ -32,7 +42,7 @@ bool Lattice::is_better_node(const Index& cell, const Index& other, const Index&
 Lattice::Lattice(const Grid& grid, const Index& stride, std::vector<Node> nodes)
     : grid_(grid),
       stride_(stride),
-      boxes_{{}, box_of(grid.shape - Index{1, 1, 1}, stride) + Index{1, 1, 1}},
+      boxes_(boxes_of(grid, stride)),
       nodes_(std::move(nodes)),
       numbers_(boxes_.size(), -1),
       by_time_(nodes_.size()) {
@@ -100,27 +110,61 @@ void Lattice::extend_front() {
   }
 }
 
-Lattice::Reading Lattice::reading_at(const Point& place) const {
-  Index low;
-  Point part;
-  for (int axis = 0; axis < 3; ++axis) {
-    const double at = (place[axis] - grid_.origin[axis]) / (grid_.spacing[axis] * stride_[axis]);
-    const double inside = std::clamp(at, 0.0, boxes_.hi[axis] - 1.0);
-    low[axis] = static_cast<int>(inside + 1e-9);
-    part[axis] = std::max(inside - low[axis], 0.0);
-  }
-  Reading reading;
+Lattice::Between Lattice::between(int axis, double place) const {
+  const double at = (place - grid_.origin[axis]) / (grid_.spacing[axis] * stride_[axis]);
+  const double inside = std::clamp(at, 0.0, boxes_.hi[axis] - 1.0);
+  const int low = static_cast<int>(inside + 1e-9);
+  return {low, std::max(inside - low, 0.0)};
+}
+
+std::array<int, 8> Lattice::nodes_from(const Index& low) const {
+  std::array<int, 8> nodes{};
+  int* next = nodes.data();
+  element_corners.for_each([&](Index corner) { *next++ = node_in(low + corner); });
+  return nodes;
+}
+
+void Lattice::weigh(const std::array<int, 8>& nodes, const Point& part, Reading& reading) {
+  const std::array<Point, 2> sides{Point{1 - part[0], 1 - part[1], 1 - part[2]}, part};
+  int count = 0;
   double total = 0;
-  element_corners.for_each([&](Index corner) {
-    double weight = 1;
-    for (int axis = 0; axis < 3; ++axis) weight *= corner[axis] == 1 ? part[axis] : 1 - part[axis];
-    const int node = weight > 1e-9 ? node_in(low + corner) : -1;
-    if (node < 0) return;
-    reading.nodes[reading.count] = node;
-    total += reading.weights[reading.count++] = weight;
-  });
-  for (int i = 0; i < reading.count; ++i) reading.weights[i] /= total;
+#pragma GCC unroll 8
+  for (unsigned corner = 0; corner < 8; ++corner) {
+    const double weight = sides[corner / 4][0] * sides[corner / 2 % 2][1] * sides[corner % 2][2];
+    if (!(weight > 1e-9) || nodes[corner] < 0) continue;
+    reading.nodes[count] = nodes[corner];
+    total += reading.weights[count++] = weight;
+  }
+  reading.count = count;
+  for (int i = 0; total != 1 && i < count; ++i) reading.weights[i] /= total;
+}
+
+Lattice::Reading Lattice::reading_at(const Point& place) const {
+  const std::array at{between(0, place[0]), between(1, place[1]), between(2, place[2])};
+  Reading reading;
+  weigh(nodes_from({at[0].low, at[1].low, at[2].low}), {at[0].part, at[1].part, at[2].part},
+        reading);
   return reading;
+}
+
+Lattice::CellReader::CellReader(const Lattice& lattice, const Box& box)
+    : lattice_(lattice), first_(box.lo) {
+  for (int axis = 0; axis < 3; ++axis) {
+    for (Index cell = box.lo; cell[axis] < box.hi[axis]; ++cell[axis])
+      axes_[axis].push_back(lattice.between(axis, lattice.grid_.position(cell)[axis]));
+  }
+}
+
+const Lattice::Reading& Lattice::CellReader::at(const Index& cell) {
+  const Between& x = axes_[0][cell[0] - first_[0]];
+  const Between& y = axes_[1][cell[1] - first_[1]];
+  const Between& z = axes_[2][cell[2] - first_[2]];
+  if (z.low != low_[2] || y.low != low_[1] || x.low != low_[0]) {
+    low_ = {x.low, y.low, z.low};
+    nodes_ = lattice_.nodes_from(low_);
+  }
+  weigh(nodes_, {x.part, y.part, z.part}, reading_);
+  return reading_;
 }
 
 double Lattice::time_at(const Reading& reading) const {

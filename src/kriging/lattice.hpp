@@ -34,6 +34,10 @@ class Lattice {
     }
   };
 
+  class CellReader;
+
+  static Box boxes_of(const Grid& grid, const Index& stride);
+  static Box cells_of(const Index& box, const Index& stride);
   /// The box that has `cell`. The cells whose indices `stride` divides lie in the boxes' middles.
   static Index box_of(const Index& cell, const Index& stride);
   /// Whether `cell` is nearer than `other` to the middle of their box. Of equals it is the first.
@@ -67,6 +71,16 @@ class Lattice {
   void carry(double* changes, int count) const;
 
  private:
+  /// Along one axis: the last box whose middle is not past a place, and the way to the next.
+  struct Between {
+    int low;
+    double part;
+  };
+  Between between(int axis, double place) const;
+  /// In the order of element_corners.
+  std::array<int, 8> nodes_from(const Index& low) const;
+  static void weigh(const std::array<int, 8>& nodes, const Point& part, Reading& reading);
+
   /// -1 if there is none.
   int node_in(const Index& box) const;
   int neighbour(int node, int axis, int side) const;
@@ -81,6 +95,22 @@ class Lattice {
   std::vector<Node> nodes_;
   std::vector<int> numbers_;  ///< For each box.
   std::vector<int> by_time_;
+};
+
+/// Lattice::reading_at() the cells of a box. It is quickest in C order.
+class Lattice::CellReader {
+ public:
+  CellReader(const Lattice& lattice, const Box& box);
+  /// It lasts until the next call.
+  const Reading& at(const Index& cell);
+
+ private:
+  const Lattice& lattice_;
+  Index first_;
+  std::array<std::vector<Between>, 3> axes_;
+  Index low_{-1, -1, -1};
+  std::array<int, 8> nodes_{};  ///< Those from `low_`.
+  Reading reading_;
 };
 
 }  // namespace adhex::kriging

@@ -7,14 +7,26 @@
 namespace adhex {
 namespace {
 
+/// Moves `above` to the first of the rising `values` that is over `at`.
+inline void find_above(const std::vector<double>& values, double at, std::size_t& above) {
+  if (above > 0 && above < values.size() && values[above - 1] <= at && at < values[above]) return;
+  above = std::ranges::upper_bound(values, at) - values.begin();
+}
+
 // A stored curve comes from the cluster, so no size is taken on trust.
-double interpolate(const std::vector<double>& from, const std::vector<double>& to, double at) {
+inline double interpolate(const std::vector<double>& from, const std::vector<double>& to, double at,
+                          std::size_t& above) {
   if (from.empty() || from.size() != to.size()) return NAN;
-  const auto above = std::ranges::upper_bound(from, at) - from.begin();
+  find_above(from, at, above);
   if (above == 0) return to.front();
-  if (above == std::ssize(from)) return to.back() * at / from.back();
+  if (above == from.size()) return to.back() * at / from.back();
   const double share = (at - from[above - 1]) / (from[above] - from[above - 1]);
   return to[above - 1] + share * (to[above] - to[above - 1]);
+}
+
+double interpolate(const std::vector<double>& from, const std::vector<double>& to, double at) {
+  std::size_t above = 0;
+  return interpolate(from, to, at, above);
 }
 
 /// Of a continuous `function` whose signs differ at `a` and `b`, by the Illinois method.
@@ -37,10 +49,10 @@ double zero_between(double a, double b, const auto& function) {
 
 /// The two curves of a table about a ratio.
 struct Blend {
-  Blend(const SpeedTable& table, double ratio) {
+  Blend(const SpeedTable& table, double ratio, std::size_t hint = 0) : above(hint) {
     const std::vector<double>& ratios = table.ratios;
     if (ratios.empty() || ratios.size() != table.curves.size()) return;
-    const std::size_t above = std::ranges::upper_bound(ratios, ratio) - ratios.begin();
+    find_above(ratios, ratio, above);
     const std::size_t first = above == 0 ? 0 : above - 1;
     const std::size_t second = std::min(above, ratios.size() - 1);
     lower = &table.curves[first];
@@ -48,12 +60,18 @@ struct Blend {
     if (first != second) share = (ratio - ratios[first]) / (ratios[second] - ratios[first]);
   }
 
+  /// The last two are as for find_above().
+  double root(double speed, std::size_t& in_lower, std::size_t& in_upper) const {
+    const double first = interpolate(lower->speeds, lower->roots, speed, in_lower);
+    return first + share * (interpolate(upper->speeds, upper->roots, speed, in_upper) - first);
+  }
   double root(double speed) const {
-    const double first = interpolate(lower->speeds, lower->roots, speed);
-    return first + share * (interpolate(upper->speeds, upper->roots, speed) - first);
+    std::array<std::size_t, 2> places{1, 1};
+    return root(speed, places[0], places[1]);
   }
 
   static inline const SpeedCurve none;
+  std::size_t above;
   const SpeedCurve* lower = &none;
   const SpeedCurve* upper = &none;
   double share = 0;
@@ -72,13 +90,20 @@ double SpeedCurve::conductivity(double speed) const {
 }
 
 double SpeedTable::speed(double conductivity, double ratio) const {
-  const Blend blend(*this, ratio);
-  const double first = blend.lower->speed(conductivity);
-  if (blend.share == 0 || !(conductivity > 0)) return first;
+  return Reader(*this).speed(conductivity, ratio);
+}
+
+double SpeedTable::Reader::speed(double conductivity, double ratio) {
+  if (!(conductivity > 0)) return conductivity;
+  const Blend blend(table_, ratio, places_[0]);
+  places_[0] = blend.above;
   const double root = std::sqrt(conductivity);
+  const double first = interpolate(blend.lower->roots, blend.lower->speeds, root, places_[1]);
+  if (blend.share == 0) return first;
   if (root <= blend.root(0)) return 0;
-  return zero_between(first, blend.upper->speed(conductivity),
-                      [&](double speed) { return blend.root(speed) - root; });
+  return zero_between(
+      first, interpolate(blend.upper->roots, blend.upper->speeds, root, places_[2]),
+      [&](double speed) { return blend.root(speed, places_[3], places_[4]) - root; });
 }
 
 double SpeedTable::conductivity(double speed, double ratio) const {

@@ -29,10 +29,23 @@ struct SpeedTable {
   std::vector<SpeedCurve> curves;
   ADHEX_FIELDS(ratios, curves)
 
+  class Reader;
+
   bool feels_both() const { return curves.size() > 1; }
   double speed(double conductivity, double ratio) const;
   double conductivity(double speed, double ratio) const;
   SpeedCurve at(double ratio) const;
+};
+
+/// SpeedTable::speed() for the cells of a field. Each search starts where the last one ended.
+class SpeedTable::Reader {
+ public:
+  explicit Reader(const SpeedTable& table) : table_(table) {}
+  double speed(double conductivity, double ratio);
+
+ private:
+  const SpeedTable& table_;
+  std::array<std::size_t, 5> places_{};
 };
 
 /// By the name of the conductivity.

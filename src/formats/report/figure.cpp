@@ -7,6 +7,7 @@
 #include <cmath>
 #include <span>
 
+#include "formats/parallel.hpp"
 #include "formats/report/html.hpp"
 #include "formats/report/isochrones.hpp"
 
@@ -305,12 +306,11 @@ std::string MovieFigure::html(const std::string& player) const {
   return html + "</figure>\n";
 }
 
-std::string figure(const Samples& samples, const Map& map) {
-  std::string html = figure_head(samples, map);
-  for (std::size_t plane = 0; plane < samples.planes().size(); ++plane) {
-    html += Drawing(samples, map, plane).svg();
-  }
-  return html + "</figure>\n";
+std::string figure(const Samples& samples, const Map& map, int threads) {
+  std::vector<std::string> planes(samples.planes().size());
+  parallel_for(planes.size(), threads,
+               [&](std::size_t plane) { planes[plane] = Drawing(samples, map, plane).svg(); });
+  return fmt::format("{}{}</figure>\n", figure_head(samples, map), fmt::join(planes, ""));
 }
 
 }  // namespace adhex::formats

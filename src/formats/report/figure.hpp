@@ -7,7 +7,7 @@
 
 namespace adhex::formats {
 
-std::string figure(const Samples& samples, const Map& map);
+std::string figure(const Samples& samples, const Map& map, int threads);
 
 /// A map whose values change. Without a script it shows its first frame.
 class MovieFigure {

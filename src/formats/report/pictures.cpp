@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "fit/error_bars.hpp"
+#include "formats/parallel.hpp"
 #include "formats/report/beat_maps.hpp"
 #include "formats/report/field_maps.hpp"
 #include "formats/report/figure.hpp"
@@ -35,11 +36,11 @@ std::string unless_lost(const std::function<std::string()>& figures) {
 /// Each beat's maps are drawn as they are made, and then let go.
 class Painter {
  public:
-  Painter(const Result& result, const Canvases& canvases, int threads)
+  Painter(const Result& result, const Samples& samples, const Canvases& canvases, int threads)
       : result_(result),
         canvases_(canvases),
         threads_(threads),
-        samples_(result, threads),
+        samples_(samples),
         viewer_(samples_) {
     const int beats = std::min(static_cast<int>(result.job.problem.beats.size()), most_beats_drawn);
     std::vector<Mark> all_sources;
@@ -89,14 +90,19 @@ class Painter {
   bool is_timed() const { return result_.job.problem.beats.front().timed(); }
 
   std::string draw(Maps maps, const std::vector<Mark>& sources, const std::string& prefix) {
-    std::string html;
-    for (Map& map : maps) {
-      map.marks.insert(map.marks.end(), sources.begin(), sources.end());
-      html += figure(samples_, map);
-      viewer_.add(map, prefix);
-      if (map.summarised) summarise(map, prefix);
-    }
-    return html;
+    for (Map& map : maps) map.marks.insert(map.marks.end(), sources.begin(), sources.end());
+    std::vector<std::string> figures(maps.size());
+    parallel_for(maps.size() + 1, threads_, [&](std::size_t turn) {
+      if (turn > 0) {
+        figures[turn - 1] = figure(samples_, maps[turn - 1], threads_);
+        return;
+      }
+      for (const Map& map : maps) {
+        viewer_.add(map, prefix);
+        if (map.summarised) summarise(map, prefix);
+      }
+    });
+    return fmt::to_string(fmt::join(figures, ""));
   }
 
   /// Over the tissue that is trusted.
@@ -151,7 +157,7 @@ class Painter {
   const Result& result_;
   const Canvases& canvases_;
   int threads_;
-  Samples samples_;
+  const Samples& samples_;
   Viewer viewer_;
   std::vector<std::vector<Mark>> sources_;  ///< For each beat that is drawn.
   TextRows findings_;
@@ -160,8 +166,9 @@ class Painter {
 
 }  // namespace
 
-Pictures pictures_of(const Result& result, const Canvases& canvases, int threads) {
-  const Painter painter(result, canvases, threads);
+Pictures pictures_of(const Result& result, const Samples& samples, const Canvases& canvases,
+                     int threads) {
+  const Painter painter(result, samples, canvases, threads);
   Pictures pictures{painter.signals(), painter.findings(), painter.sources(), painter.view(),
                     painter.figures()};
   if (result.job.problem.frame_count() > 0) pictures.script = player_script;

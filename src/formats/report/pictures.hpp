@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "formats/result/assemble.hpp"
+#include "formats/report/samples.hpp"
 
 namespace adhex::formats {
 
@@ -17,6 +17,7 @@ struct Pictures {
   std::string script;  ///< What the view and the movies need.
 };
 
-Pictures pictures_of(const Result& result, const Canvases& canvases, int threads);
+Pictures pictures_of(const Result& result, const Samples& samples, const Canvases& canvases,
+                     int threads);
 
 }  // namespace adhex::formats

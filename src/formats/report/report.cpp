@@ -194,9 +194,10 @@ std::string effort_table(const Outcome& outcome) {
 
 }  // namespace
 
-std::string report_html(const Result& result, const Canvases& canvases, int threads) {
+std::string report_html(const Result& result, const Samples& samples, const Canvases& canvases,
+                        int threads) {
   const Outcome& outcome = result.outcome;
-  const Pictures pictures = pictures_of(result, canvases, threads);
+  const Pictures pictures = pictures_of(result, samples, canvases, threads);
   std::string html = verdict(result) + pictures.signals + pictures.sources + cautions(result) +
                      pictures.findings + beats_tables(result) + predicted_table(result) +
                      trust_switch(canvases) + section("In three dimensions", pictures.view) +

@@ -3,11 +3,12 @@
 
 #include <string>
 
-#include "formats/result/assemble.hpp"
+#include "formats/report/samples.hpp"
 
 namespace adhex::formats {
 
 /// `canvases` hold the result's outputs.
-std::string report_html(const Result& result, const Canvases& canvases, int threads);
+std::string report_html(const Result& result, const Samples& samples, const Canvases& canvases,
+                        int threads);
 
 }  // namespace adhex::formats

@@ -62,14 +62,16 @@ Samples::Samples(const Result& result, int threads)
       threads_(threads),
       planes_(choose_planes(result.job.problem)),
       surface_(result, threads) {
+  std::vector<Index> all;
   for (const Plane& plane : planes_) {
-    for (std::size_t i = 0; i < plane.pixels(); ++i) cells_.push_back(plane.cell(i));
-    starts_.push_back(std::ssize(cells_));
+    for (std::size_t i = 0; i < plane.pixels(); ++i) all.push_back(plane.cell(i));
+    starts_.push_back(std::ssize(all));
   }
   for (const std::vector<Index>* cells : {&surface_.cells(), &surface_.spread()}) {
-    cells_.insert(cells_.end(), cells->begin(), cells->end());
-    starts_.push_back(std::ssize(cells_));
+    all.insert(all.end(), cells->begin(), cells->end());
+    starts_.push_back(std::ssize(all));
   }
+  cells_ = std::make_shared<const CellList>(grid(), std::move(all));
   tissue_.assign(size(), 1);
   if (!result.job.inputs.contains(model::mask_name)) return;
   tissue_ = from_blocks(Reach::planes,
@@ -87,8 +89,14 @@ Picture Samples::from_blocks(
   const Partition partition = problem.partition();
   const std::size_t count = reach == Reach::all ? size() : first_of(planes_.size());
   std::vector<std::vector<std::size_t>> samples(partition.blocks().size());
+  BlockId block = 0;
+  Box box;  // That block's. Most samples lie beside the one before them.
   for (std::size_t i = 0; i < count; ++i) {
-    samples[partition.block_at(partition.place_of(cells_[i]))].push_back(i);
+    if (!box.contains(cell(i))) {
+      block = partition.block_at(partition.place_of(cell(i)));
+      box = partition.box(block);
+    }
+    samples[block].push_back(i);
   }
   Picture picture(size(), NAN);
   parallel_for(problem.blocks.size(), threads_, [&](std::size_t place) {
@@ -97,7 +105,7 @@ Picture Samples::from_blocks(
     const Cells cells = result_cells(result_, place);
     const CellValue value = open(place, cells);
     for (const std::size_t i : own) {
-      if (cells.simulated(cells_[i])) picture[i] = value(cells_[i]);
+      if (cells.simulated(cell(i))) picture[i] = value(cell(i));
     }
   });
   return picture;
@@ -105,21 +113,26 @@ Picture Samples::from_blocks(
 
 Picture Samples::around(const Canvas& canvas, const CellValue& value) const {
   // In the file's order, since one plane may touch every page of it.
-  std::vector<std::pair<const double*, std::size_t>> order;
-  for (std::size_t i = 0; i < size(); ++i) {
-    if (tissue_[i] == 1) order.emplace_back(&canvas[cells_[i]], i);
-  }
-  std::ranges::sort(order);
+  const int axis = canvas.axes_in_order(grid())[2];
   Picture picture(size(), NAN);
-  for (std::size_t turn = 0; turn < order.size(); ++turn) {
-    if (turn % most_pixels_across == 0) trim_mappings();
-    picture[order[turn].second] = value(cells_[order[turn].second]);
+  std::size_t turn = 0;
+  for (int level = 0; level < grid().shape[axis]; ++level) {
+    for (const std::uint32_t i : cells_->in_plane(axis, level)) {
+      if (tissue_[i] != 1) continue;
+      if (turn++ % most_pixels_across == 0) trim_mappings();
+      picture[i] = value(cell(i));
+    }
   }
   return picture;
 }
 
 Picture Samples::of_output(const Canvas& canvas) const {
-  return around(canvas, [&](Index cell) { return canvas[cell]; });
+  if (!canvas.excerpt) return around(canvas, [&](Index at) { return canvas[at]; });
+  Picture picture = canvas.excerpt->values;
+  for (std::size_t i = 0; i < size(); ++i) {
+    if (tissue_[i] != 1) picture[i] = NAN;
+  }
+  return picture;
 }
 
 Picture Samples::of_input(const std::string& name, Reach reach) const {

@@ -36,8 +36,10 @@ class Samples {
   const Grid& grid() const { return result_.job.problem.grid; }
   const std::vector<Plane>& planes() const { return planes_; }
   const Surface& surface() const { return surface_; }
-  std::size_t size() const { return cells_.size(); }
-  const Index& cell(std::size_t sample) const { return cells_[sample]; }
+  std::size_t size() const { return cells_->size(); }
+  const Index& cell(std::size_t sample) const { return (*cells_)[sample]; }
+  /// For a canvas that is yet to be painted, so that of_output() need not read it.
+  std::shared_ptr<Excerpt> new_excerpt() const { return std::make_shared<Excerpt>(cells_); }
   /// 1 at tissue.
   const Picture& tissue() const { return tissue_; }
 
@@ -66,7 +68,7 @@ class Samples {
   int threads_;
   std::vector<Plane> planes_;
   Surface surface_;
-  std::vector<Index> cells_;
+  std::shared_ptr<const CellList> cells_;
   std::vector<std::ptrdiff_t> starts_{0};
   Picture tissue_;
 };

@@ -133,7 +133,7 @@ Canvas canvas_at(const Writable& file, std::uint64_t offset, const Frame& frame,
                  ArrayFormat format) {
   Canvas canvas =
       Canvas::in_c_order(static_cast<double*>(static_cast<void*>(file.data.get() + offset)), frame);
-  canvas.owner = file.data;
+  canvas.mapping = file.data;
   if (format != ArrayFormat::nifti && format != ArrayFormat::vti) return canvas;
   const Index& shape = frame.grid.shape;
   const std::size_t cell = format == ArrayFormat::vti ? frame.components : 1;
@@ -146,18 +146,6 @@ constexpr std::array<std::array<const char*, 2>, 4> names_and_extensions{
     {{"npy", ".npy"}, {"nifti", ".nii"}, {"hdf5", ".h5"}, {"vti", ".vti"}}};
 
 }  // namespace
-
-std::vector<int> Frame::shape() const {
-  std::vector<int> extents(grid.shape.begin(), grid.shape.begin() + axes);
-  if (components > 1) extents.push_back(components);
-  return extents;
-}
-
-Canvas Canvas::in_c_order(double* data, const Frame& frame) {
-  const auto cell = static_cast<std::size_t>(frame.components);
-  const std::size_t row = cell * frame.grid.shape[2];
-  return {nullptr, data, {row * frame.grid.shape[1], row, cell}};
-}
 
 std::string extension(ArrayFormat format) {
   return names_and_extensions[static_cast<std::size_t>(format)][1];
@@ -175,17 +163,22 @@ ArrayFormat parse_array_format(std::string_view name) {
 Canvas create_array_file(const std::filesystem::path& folder, const std::string& name,
                          const Frame& frame, ArrayFormat format) {
   const std::filesystem::path path = folder / (name + extension(format));
-  if (format == ArrayFormat::hdf5) {
-    const std::uint64_t offset = create_hdf5(path, name, frame);
-    return canvas_at(map_for_writing(path, offset + value_bytes(frame)), offset, frame, format);
-  }
-  const auto [head, tail] = format == ArrayFormat::npy     ? npy_wrapping(frame)
+  const auto [head, tail] = format == ArrayFormat::hdf5    ? Wrapping()
+                            : format == ArrayFormat::npy   ? npy_wrapping(frame)
                             : format == ArrayFormat::nifti ? nifti_wrapping(frame)
                                                            : vti_wrapping(frame, name);
-  const Writable file = map_for_writing(path, head.size() + value_bytes(frame) + tail.size());
-  std::ranges::copy(head, file.data.get());
-  std::ranges::copy(tail, file.data.get() + file.size - tail.size());
-  return canvas_at(file, head.size(), frame, format);
+  const std::uint64_t offset =
+      format == ArrayFormat::hdf5 ? create_hdf5(path, name, frame) : head.size();
+  const std::uint64_t end = offset + value_bytes(frame);
+  const bool is_streamed = frame.axes == 3;
+  const auto map = is_streamed ? map_for_streaming : map_for_writing;
+  Canvas canvas = canvas_at(map(path, end + tail.size()), offset, frame, format);
+  if (is_streamed) canvas.streamed_to = path;
+  FileWriter file(path);
+  file.write(0, std::as_bytes(std::span(head)));
+  file.write(end, std::as_bytes(std::span(tail)));
+  file.close();
+  return canvas;
 }
 
 void write_value_mask(const std::filesystem::path& folder, const std::string& name,

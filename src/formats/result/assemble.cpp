@@ -5,14 +5,11 @@
 #include <algorithm>
 #include <cmath>
 #include <mutex>
-#include <numeric>
 
 #include "fit/error_bars.hpp"
 #include "fit/turn.hpp"
-#include "formats/inputs/block_cells.hpp"
 #include "formats/job/record.hpp"
 #include "formats/job_file.hpp"
-#include "formats/mapping.hpp"
 #include "formats/parallel.hpp"
 #include "formats/result/names.hpp"
 #include "formats/result/predicted.hpp"
@@ -57,36 +54,29 @@ Frame frame_of_output(const model::Problem& problem, const std::string& output) 
           2};
 }
 
-void fill(const Canvas& canvas, const Box& box, double value) {
-  box.for_each([&](Index cell) { canvas[cell] = value; });
-}
-
-void paint(const Canvas& canvas, const model::Problem& problem, const std::string& name,
-           const Cells& cells, const Values& values) {
-  const Frame frame = frame_of_output(problem, name);
-  const std::optional<model::Table> table = model::table_of(problem, name);
-  const Box whole = table ? Box{{}, {table->rows, table->columns, 1}} : problem.grid.box();
-  const int thinning = table ? table->thinning : 1;
+void paint_table(const Canvas& canvas, const model::Problem& problem, const std::string& name,
+                 const Cells& cells, const Values& values) {
+  const model::Table table = model::table_of(problem, name).value();
+  const Box whole{{}, {table.rows, table.columns, 1}};
   const double* next = values.data();
   model::for_each_run(problem, name, cells, [&](std::uint64_t first, int count) {
     double* out = &canvas[whole.cell(first)];
-    for (int i = 0; i < count; i += thinning, out += canvas.strides[frame.axes - 1]) *out = next[i];
+    for (int i = 0; i < count; i += table.thinning, out += canvas.strides[1]) *out = next[i];
     next += count;
   });
 }
 
 /// The fields whose crossed fibres a fit turns as it ends, turned likewise. None but in a preview.
-Fields turned_fields(const Result& result, const Canvases& canvases, std::uint32_t place,
-                     const Cells& cells) {
+Fields turned_fields(const Result& result, const Canvases& canvases, const Strip::Block& block) {
   const std::optional<fit::Anisotropy> of = fit::fitted_anisotropy(result.job.fit);
   if (!result.preview || !result.job.fit.staged || !of || !canvases.contains(of->along.name))
     return {};
   Fields fields;
   for (const fit::Unknown& unknown : {of->fibre, of->along, of->across}) {
     for (const std::string& name : unknown.targets)
-      fields[name] = owned_values(result.output(name, place), cells, name);
+      fields[name] = owned_values(result.output(name, block.place), block.cells, name);
   }
-  fit::turn_targets(*of, cells.grid(), fields);
+  fit::turn_targets(*of, block.cells.grid(), fields);
   return fields;
 }
 
@@ -96,98 +86,14 @@ bool is_handed_on(const Result& result, const std::string& name) {
          std::ranges::count(result.outcome.outputs, name, &Output::name) == 0;
 }
 
-/// `lost` gets the canvases that could not be painted, since an input is lost.
-Digest assemble_block(const Result& result, const Canvases& canvases, BlockId id,
-                      std::set<std::string>& lost) {
-  const model::Problem& problem = result.job.problem;
-  const Box box = problem.partition().box(id);
-  trim_mappings();
-  const auto info = std::ranges::lower_bound(problem.blocks, id, {}, &model::BlockInfo::id);
-  const bool empty = info == problem.blocks.end() || info->id != id;
-  for (const auto& [name, canvas] : canvases) {
-    if (model::table_of(problem, name)) continue;
-    if (empty || info->cells != box.size()) fill(canvas, box, value_outside_tissue(result, name));
-  }
-  if (empty || canvases.empty()) return {};
-  const auto place = static_cast<std::uint32_t>(info - problem.blocks.begin());
-  const Cells cells = result_cells(result, place);
-  Digest digest;
-  const std::vector<Velocity> velocities = velocities_of(result);
-  std::map<std::string, Values> conductivities;
-  Fields turned = turned_fields(result, canvases, place, cells);
-  for (const auto& [name, canvas] : canvases) {
-    if (std::ranges::count(velocities, name, &Velocity::name) > 0) continue;
-    if (is_handed_on(result, name)) {
-      try {
-        paint(canvas, problem, name, cells, owned_values(result.input(name, place), cells, name));
-      } catch (const PieceLost&) {
-        lost.insert(name);
-      }
-      continue;
-    }
-    Values values =
-        turned.contains(name)
-            ? std::move(turned[name])
-            : values_of(result.output(name, place), model::piece_size(problem, name, cells), name);
-    paint(canvas, problem, name, cells, values);
-    digest.add(model::digest_of(problem, name, cells, values));
-    if (is_for_velocities(velocities, name)) conductivities[name] = std::move(values);
-  }
-  for (const Velocity& velocity : velocities) {
-    if (!canvases.contains(velocity.name)) continue;
-    try {
-      paint(canvases.at(velocity.name), problem, velocity.output, cells,
-            speeds_of(velocity, result, place, cells, conductivities));
-    } catch (const PieceLost&) {
-      lost.insert(velocity.name);
-    }
-  }
-  return digest;
-}
-
-/// A lost input does not keep the outputs from their user, but no array is given in part.
-void leave_out(const std::set<std::string>& lost, Result& result, Canvases& canvases) {
-  for (const ResultArray& array : assembled_arrays(result)) {
-    if (std::ranges::find_first_of(array.outputs, lost) == array.outputs.end()) continue;
-    for (const std::string& output : array.outputs) canvases.erase(output);
-    result.lacking.insert(array.name);
-  }
-  result.outcome.saved = false;
-  result.notes.push_back(lack_note(result));
-}
-
-/// The record has its part of the digest, so the rest can be checked without it. A fit's has none,
-/// since its arrays are made from each other.
-bool is_left_out(const Result& result, const std::string& output) {
-  return result.wanted && !result.wanted->contains(output) &&
-         result.outcome.digests.contains(output);
-}
-
-/// That of the largest array's file. In any other, its pages would be written to again and again.
-std::vector<BlockId> painting_order(const Partition& partition, const Canvases& canvases) {
-  std::array<std::size_t, 3> strides{};
-  for (const auto& [name, canvas] : canvases) {
-    if (std::ranges::max(canvas.strides) > std::ranges::max(strides)) strides = canvas.strides;
-  }
-  std::vector<BlockId> ids(partition.blocks().size());
-  std::iota(ids.begin(), ids.end(), 0);
-  std::ranges::stable_sort(ids, {}, [&](BlockId id) {
-    const Index corner = partition.box(id).lo;
-    return std::inner_product(corner.begin(), corner.end(), strides.begin(), std::size_t{0});
-  });
-  return ids;
-}
-
-}  // namespace
-
-std::vector<ResultArray> assembled_arrays(const Result& result) {
+/// Every array that the outputs can give, wanted or not.
+std::vector<ResultArray> all_arrays(const Result& result) {
   const std::vector<Output>& outputs = result.outcome.outputs;
   const bool has_fibres = std::ranges::all_of(fibre_names, [&](const std::string& name) {
     return std::ranges::count(outputs, name, &Output::name) > 0;
   });
   std::vector<ResultArray> arrays;
   for (const Output& output : outputs) {
-    if (is_left_out(result, output.name)) continue;
     std::vector<int> shape = model::array_shape(result.job.problem, output.name);
     if (!has_fibres || std::ranges::count(fibre_names, output.name) == 0) {
       arrays.push_back({output.name, {output.name}, shape});
@@ -207,7 +113,162 @@ std::vector<ResultArray> assembled_arrays(const Result& result) {
     arrays.push_back(
         {velocity.name, {velocity.name}, model::array_shape(result.job.problem, velocity.output)});
   }
-  std::erase_if(arrays, [&](const ResultArray& one) { return result.lacking.contains(one.name); });
+  return arrays;
+}
+
+/// Takes the arrays through one strip after another, and adds up their digest.
+class Assembly {
+ public:
+  Assembly(const Result& result, const Canvases& canvases)
+      : result_(result), canvases_(canvases), digest_(result.outcome.digest_of_numbers()) {
+    const std::vector<Velocity> velocities = velocities_of(result);
+    std::ranges::copy_if(velocities, std::back_inserter(velocities_),
+                         [&](const Velocity& one) { return canvases.contains(one.name); });
+    for (ResultArray& array : all_arrays(result)) {
+      if (std::ranges::count(velocities, array.name, &Velocity::name) == 0) add(std::move(array));
+    }
+  }
+
+  bool has_work() const { return !conductivities_.empty() || !others_.empty(); }
+
+  /// Any thread may call it.
+  void take(const Strip& strip) {
+    std::vector<Fields> turned(strip.block_count());
+    strip.for_each_block([&](const Strip::Block& block) {
+      turned[block.number] = turned_fields(result_, canvases_, block);
+    });
+    take_conductivities(strip, turned);
+    for (const ResultArray& array : others_) take_array(strip, array, turned);
+  }
+
+  const Digest& digest() const { return digest_; }
+  /// The arrays that could not be painted, since an input is lost.
+  const std::set<std::string>& lost() const { return lost_; }
+
+ private:
+  /// One that is not wanted is fetched only if the record lacks its part of the digest.
+  void add(ResultArray array) {
+    const bool is_input = is_handed_on(result_, array.outputs.front());
+    const auto& parts = result_.outcome.digests;
+    const auto is_known = [&](const std::string& name) { return is_input || parts.contains(name); };
+    if (!is_input && is_for_velocities(velocities_, array.name)) {
+      conductivities_.push_back(std::move(array));
+    } else if (is_shown(array) || !std::ranges::all_of(array.outputs, is_known)) {
+      others_.push_back(std::move(array));
+    } else if (!is_input) {
+      for (const std::string& output : array.outputs) digest_.add(parts.at(output));
+    }
+  }
+
+  bool is_shown(const ResultArray& array) const { return canvases_.contains(array.outputs[0]); }
+
+  void note_lost(const std::string& array) {
+    const std::lock_guard lock(mutex_);
+    lost_.insert(array);
+  }
+
+  Values values(const std::string& name, const Strip::Block& block, Fields& turned) {
+    const model::Problem& problem = result_.job.problem;
+    if (is_handed_on(result_, name))
+      return owned_values(result_.input(name, block.place), block.cells, name);
+    Values found = turned.contains(name)
+                       ? std::move(turned[name])
+                       : values_of(result_.output(name, block.place),
+                                   model::piece_size(problem, name, block.cells), name);
+    const Digest part = model::digest_of(problem, name, block.cells, found);
+    const std::lock_guard lock(mutex_);
+    digest_.add(part);
+    return found;
+  }
+
+  /// Returns the pieces of each component, or nothing if they are a lost input's.
+  std::vector<Strip::Pieces> take_array(const Strip& strip, const ResultArray& array,
+                                        std::vector<Fields>& turned) {
+    std::vector<Strip::Pieces> pieces;
+    try {
+      for (const std::string& name : array.outputs) {
+        pieces.push_back(strip.pieces(
+            [&](const Strip::Block& block) { return values(name, block, turned[block.number]); }));
+      }
+    } catch (const PieceLost&) {
+      if (!is_handed_on(result_, array.outputs.front())) throw;
+      note_lost(array.name);
+      return {};
+    }
+    if (is_shown(array)) paint(strip, array.outputs, pieces);
+    return pieces;
+  }
+
+  void take_conductivities(const Strip& strip, std::vector<Fields>& turned) {
+    std::vector<Fields> fitted(strip.block_count());
+    for (const ResultArray& array : conductivities_) {
+      Strip::Pieces pieces = std::move(take_array(strip, array, turned).front());
+      for (std::size_t i = 0; i < pieces.size(); ++i) fitted[i][array.name] = std::move(pieces[i]);
+    }
+    for (const Velocity& velocity : velocities_) {
+      try {
+        const Strip::Pieces speeds = strip.pieces([&](const Strip::Block& block) {
+          return speeds_of(velocity, result_, block.place, block.cells, fitted[block.number]);
+        });
+        paint(strip, {velocity.name}, {&speeds, 1});
+      } catch (const PieceLost&) {
+        note_lost(velocity.name);
+      }
+    }
+  }
+
+  void paint(const Strip& strip, const std::vector<std::string>& outputs,
+             std::span<const Strip::Pieces> pieces) const {
+    const model::Problem& problem = result_.job.problem;
+    const std::string& first = outputs.front();
+    if (model::table_of(problem, first)) {
+      return strip.for_each_block([&](const Strip::Block& block) {
+        paint_table(canvases_.at(first), problem, first, block.cells, pieces[0][block.number]);
+      });
+    }
+    std::vector<Strip::Component> components;
+    for (const std::string& output : outputs)
+      components.push_back({&canvases_.at(output), &pieces[components.size()]});
+    strip.paint(components, value_outside_tissue(result_, first));
+  }
+
+  const Result& result_;
+  const Canvases& canvases_;
+  std::vector<Velocity> velocities_;         ///< Those that have a canvas.
+  std::vector<ResultArray> conductivities_;  ///< From which they come.
+  std::vector<ResultArray> others_;
+  std::mutex mutex_;  ///< Guards the next two.
+  Digest digest_;
+  std::set<std::string> lost_;
+};
+
+/// A lost input does not keep the outputs from their user, but no array is given in part.
+void leave_out(const std::set<std::string>& lost, Result& result, Canvases& canvases) {
+  for (const ResultArray& array : assembled_arrays(result)) {
+    if (!lost.contains(array.name)) continue;
+    for (const std::string& output : array.outputs) canvases.erase(output);
+    result.lacking.insert(array.name);
+  }
+  result.outcome.saved = false;
+  result.notes.push_back(lack_note(result));
+}
+
+/// One whose axes have the order of those on the job's grid, if there is any such.
+Canvas usual_canvas(const model::Problem& problem, const Canvases& canvases) {
+  for (const auto& [name, canvas] : canvases) {
+    if (!model::table_of(problem, name)) return canvas;
+  }
+  return Canvas::in_c_order(nullptr, {problem.grid});
+}
+
+}  // namespace
+
+std::vector<ResultArray> assembled_arrays(const Result& result) {
+  std::vector<ResultArray> arrays = all_arrays(result);
+  std::erase_if(arrays, [&](const ResultArray& one) {
+    return result.lacking.contains(one.name) ||
+           (!result.wants(one.name) && !is_for_predicted_map(result, one.name));
+  });
   return arrays;
 }
 
@@ -243,12 +304,6 @@ void add_canvases(const ResultArray& array, const Canvas& canvas, Canvases& canv
   }
 }
 
-Cells result_cells(const Result& result, std::uint32_t place) {
-  const bool masked = result.job.inputs.contains(model::mask_name);
-  return block_cells(result.job.problem, result.job.problem.blocks[place].id,
-                     masked ? result.input(model::mask_name, place) : Bytes());
-}
-
 Values owned_values(const Bytes& piece, const Cells& cells, const std::string& name) {
   return values_of(piece, cells.owned_count(), name);
 }
@@ -260,37 +315,31 @@ std::string lack_note(const Result& result) {
 }
 
 void assemble(Result& result, Canvases& canvases, int threads) {
-  std::mutex mutex;
-  std::set<std::string> lost;
-  Digest digest = result.outcome.digest_of_numbers();
-  for (const auto& [output, part] : result.outcome.digests) {
-    if (is_left_out(result, output)) digest.add(part);
+  Assembly assembly(result, canvases);
+  if (assembly.has_work()) {
+    for_each_strip(result, usual_canvas(result.job.problem, canvases), threads,
+                   [&](const Strip& strip) { assembly.take(strip); });
   }
-  const std::vector<BlockId> ids = painting_order(result.job.problem.partition(), canvases);
-  parallel_for(ids.size(), threads, [&](std::size_t turn) {
-    std::set<std::string> lost_here;
-    const Digest part = assemble_block(result, canvases, ids[turn], lost_here);
-    const std::lock_guard lock(mutex);
-    digest.add(part);
-    lost.merge(lost_here);
-  });
-  if (!lost.empty()) leave_out(lost, result, canvases);
+  if (!assembly.lost().empty()) leave_out(assembly.lost(), result, canvases);
+  const Digest& digest = assembly.digest();
   if (result.preview || digest == result.outcome.digest) return;
   refuse("the fetched arrays have the digest {}, but the job computed {}, so the result is refused",
          digest.sum.hex(), result.outcome.digest.sum.hex());
 }
 
 void write_value_masks(const std::filesystem::path& folder, const Result& result,
-                       const Canvases& canvases) {
-  for (const ResultArray& array : assembled_arrays(result)) {
-    const std::string& output = array.outputs.front();
-    if (!std::isnan(value_outside_tissue(result, output))) continue;
-    write_value_mask(folder, array.name, frame_of(result.job.problem, array), canvases.at(output));
-  }
+                       const Canvases& canvases, int threads) {
+  std::vector<ResultArray> arrays = assembled_arrays(result);
+  std::erase_if(arrays, [&](const ResultArray& array) {
+    return !std::isnan(value_outside_tissue(result, array.outputs.front()));
+  });
   for (const auto& [beat, scores] : result.predicted) {
-    for (const std::string& name : predicted_names(result, beat))
-      write_value_mask(folder, name, {result.job.problem.grid}, canvases.at(name));
+    for (const std::string& name : predicted_names(result, beat)) arrays.push_back({name, {name}});
   }
+  parallel_for(arrays.size(), threads, [&](std::size_t i) {
+    write_value_mask(folder, arrays[i].name, frame_of(result.job.problem, arrays[i]),
+                     canvases.at(arrays[i].outputs.front()));
+  });
 }
 
 void assemble_outputs(Result& result, const std::map<std::string, std::span<double>>& arrays,
@@ -303,15 +352,17 @@ void assemble_outputs(Result& result, const std::map<std::string, std::span<doub
     add_canvases(array, Canvas::in_c_order(memory.data(), frame), canvases);
   }
   assemble(result, canvases, threads);
-  const auto zeroed = [&](const std::string& name) {
-    std::ranges::fill(arrays.at(name), 0);
+  const auto canvas = [&](const std::string& name) {
     return Canvas::in_c_order(arrays.at(name).data(), {result.job.problem.grid});
   };
   for (int beat = 0; beat < std::ssize(result.outcome.beats); ++beat) {
     try {
       if (holds_out_of_map(result, beat))
-        paint_held_out(result, beat, zeroed(held_out_name(beat)), threads);
-      add_predicted_map(result, beat, zeroed, canvases, threads);
+        paint_held_out(result, beat, canvas(held_out_name(beat)), threads);
+      if (predicted_names(result, beat).empty()) continue;
+      add_predicted_map(result, beat,
+                        residuals_of(result, beat, model::Output::times, canvases, threads), canvas,
+                        canvases, threads);
     } catch (const PieceLost& lost) {
       note_lost_points(result, beat, lost);
     }

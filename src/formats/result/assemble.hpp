@@ -5,7 +5,7 @@
 #include <string>
 
 #include "formats/result/array_file.hpp"
-#include "grid/cells.hpp"
+#include "formats/result/strips.hpp"
 
 namespace adhex::formats {
 
@@ -23,18 +23,16 @@ Frame frame_of(const model::Problem& problem, const ResultArray& array);
 /// Files each of an array's outputs under its name, with its component of the array's canvas.
 void add_canvases(const ResultArray& array, const Canvas& canvas, Canvases& canvases);
 
-/// Fills the canvas of each output. Throws a refused Failure unless the digest is the Outcome's.
+/// Fills the canvas of each of assembled_arrays(), and fetches no other output unless the digest or
+/// a velocity needs it. Throws a refused Failure unless the digest is the Outcome's.
 /// An array that rests on a lost input loses its canvases, and `result` notes that it is lacking.
 void assemble(Result& result, Canvases& canvases, int threads);
-
-/// The cells of the block at this place in Problem::blocks.
-Cells result_cells(const Result& result, std::uint32_t place);
 
 /// A piece as an owned vector. One of another length is refused.
 Values owned_values(const Bytes& piece, const Cells& cells, const std::string& name);
 
 /// For each assembled NIfTI array that needs one: see write_value_mask().
 void write_value_masks(const std::filesystem::path& folder, const Result& result,
-                       const Canvases& canvases);
+                       const Canvases& canvases, int threads);
 
 }  // namespace adhex::formats

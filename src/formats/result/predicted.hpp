@@ -9,9 +9,12 @@ namespace adhex::formats {
 /// The beat's map and its intervals' ends. None unless it is a fit's, with enough recorded times.
 std::vector<std::string> predicted_names(const Result& result, int beat);
 
-/// Adds those arrays to `canvases`, and their scores to `result`. If an input is lost, it throws
-/// before it creates any.
-void add_predicted_map(Result& result, int beat,
+/// Whether any of those of any beat is made from this array.
+bool is_for_predicted_map(const Result& result, const std::string& array);
+
+/// Adds those arrays to `canvases`, and their scores to `result`. `residuals` are residuals_of()
+/// the beat's times. If an input is lost, it throws before it creates any.
+void add_predicted_map(Result& result, int beat, std::vector<model::Residual> residuals,
                        const std::function<Canvas(const std::string& name)>& create,
                        Canvases& canvases, int threads);
 

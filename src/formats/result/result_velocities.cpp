@@ -54,13 +54,15 @@ bool is_for_velocities(const std::vector<Velocity>& velocities, const std::strin
 }
 
 Values speeds_of(const Velocity& velocity, const Result& result, std::uint32_t place,
-                 const Cells& cells, const std::map<std::string, Values>& fitted) {
-  const auto field = [&](const std::string& name) {
+                 const Cells& cells, const Fields& fitted) {
+  Fields given;
+  const auto field = [&](const std::string& name) -> const Values& {
     if (fitted.contains(name)) return fitted.at(name);
+    if (given.contains(name)) return given.at(name);
     const model::Parameter* parameter = parameter_named(result.job, name);
-    if (parameter != nullptr && parameter->uniform)
-      return Values(cells.owned_count(), *parameter->uniform);
-    return owned_values(result.input(name, place), cells, name);
+    return given[name] = parameter != nullptr && parameter->uniform
+                             ? Values(cells.owned_count(), *parameter->uniform)
+                             : owned_values(result.input(name, place), cells, name);
   };
   Values values = field(velocity.output == velocity.other ? velocity.own : velocity.output);
   if (velocity.table == nullptr || !velocity.table->feels_both()) {
@@ -70,11 +72,12 @@ Values speeds_of(const Velocity& velocity, const Result& result, std::uint32_t p
   }
   // Within its error bar a factor moves both conductivities, and any other unknown only its own.
   const bool scaled = std::ranges::any_of(result.job.fit.unknowns, &fit::Unknown::is_factor);
-  const Values own = scaled ? field(velocity.own) : values;
-  const Values other = field(velocity.other);
+  const Values& own = scaled ? field(velocity.own) : values;
+  const Values& other = field(velocity.other);
+  SpeedTable::Reader table(*velocity.table);
   for (std::size_t i = 0; i < values.size(); ++i) {
     const double ratio = other[i] / own[i];
-    values[i] = std::isnan(ratio) ? NAN : velocity.table->speed(values[i], ratio);
+    values[i] = std::isnan(ratio) ? NAN : table.speed(values[i], ratio);
   }
   return values;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "formats/result_folder.hpp"
+#include "grid/cells.hpp"
 
 namespace adhex::formats {
 
@@ -23,6 +24,6 @@ bool is_for_velocities(const std::vector<Velocity>& velocities, const std::strin
 /// In the block at `place`, whose pieces of the outputs that is_for_velocities() are `fitted`. They
 /// are NaN if they need an input that is lost.
 Values speeds_of(const Velocity& velocity, const Result& result, std::uint32_t place,
-                 const Cells& cells, const std::map<std::string, Values>& fitted);
+                 const Cells& cells, const Fields& fitted);
 
 }  // namespace adhex::formats
