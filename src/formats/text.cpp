@@ -56,6 +56,13 @@ std::string replaced(std::string text, std::string_view from, std::string_view t
   return out.append(text, done);
 }
 
+std::vector<std::string> pieces_of(std::string_view text, std::string_view marks) {
+  std::vector<std::string> pieces;
+  for (std::size_t at = 0; (at = text.find_first_not_of(marks, at)) != std::string_view::npos;)
+    at += pieces.emplace_back(text.substr(at, text.find_first_of(marks, at) - at)).size();
+  return pieces;
+}
+
 std::string excerpt(std::string_view text, std::size_t most) {
   std::string start(text.substr(0, most));
   std::ranges::replace_if(

@@ -11,6 +11,8 @@ namespace adhex::formats {
 std::string lowercase(std::string_view text);
 std::string_view trimmed(std::string_view text);
 std::string replaced(std::string text, std::string_view from, std::string_view to);
+/// The runs of other characters between any of `marks`.
+std::vector<std::string> pieces_of(std::string_view text, std::string_view marks);
 
 /// The start of `text`, without control characters, to quote in a message.
 std::string excerpt(std::string_view text, std::size_t most = 40);

@@ -267,6 +267,47 @@ def test_an_images_description_is_heard():
         sheet(observed="map.nii").check()
 
 
+@pytest.mark.parametrize(
+    "stamp",
+    ["FSL5.0", "6.0.5:9e026117", "FreeSurfer Jan 18 2017", "spm - realigned", "NIFTI-1 Image",
+     "MRtrix version: 3.0.3", "Created by ITK-SNAP 4.0.2", "written with MATLAB R2023b"],
+)  # fmt: skip
+def test_a_programs_stamp_on_an_image_says_nothing(stamp):
+    image = nibabel.Nifti1Image(MAP, np.diag([0.25, 0.25, 0.25, 1]))
+    image.header["descrip"] = stamp
+    nibabel.save(image, "map.nii")
+    sheet(observed="map.nii").check()
+    for more in " in frames", " x10", " 500Hz", " s":
+        image.header["descrip"] = stamp + more
+        nibabel.save(image, name := new("nii"))
+        with pytest.raises(adhex.BadInputError, match="does not understand"):
+            sheet(observed=name).check()
+
+
+def test_no_unit_in_a_fields_title_or_name_is_passed_over():
+    def check(key, title, name=None):
+        stored = np.full((24, 20), {"sigma_l": 0.3, "tau_close": 150}[key])
+        np.savetxt(name := name or new("csv"), stored, delimiter=",", header=title)
+        sheet(observed=MAP).replace(tissue={key: name}).check()
+
+    for key, titles in {
+        "sigma_l": [
+            *("mS/cm", "units: mS/cm; along", "sigma [mS/cm] along fibres", "sigma_mS_per_cm"),
+            *("in mS cm-1. A scar", "\u00b5S / mm", "sigma (ms/cm)", "units: mmho/cm"),
+            *("millisiemens per centimeter", "units: S/m\nunits: mS/cm", "S/m, or rather mS/cm"),
+        ],
+        "tau_close": ["tau (s) of each cell", "seconds", "given in s, by cell", "unit: jiffy"],
+    }.items():
+        for title in titles:
+            with pytest.raises(adhex.BadInputError, match="may give its unit"):
+                check(key, title)
+        for title in "the patient's second map, sent to us", "paced for 2 s at 0.6 m/s", "S/m, ms":
+            check(key, f"{title}\nlength_unit = cm")
+    with pytest.raises(adhex.BadInputError, match=":unit=mS/cm"):
+        check("sigma_l", "", "sigma_mS_cm.csv")
+    check("tau_close", "", "tau_s.csv")
+
+
 def test_a_fields_title_may_give_its_unit(run):
     def job(sigma):
         return sheet(observed=MAP).replace(tissue={"sigma_l": sigma})
@@ -275,6 +316,7 @@ def test_a_fields_title_may_give_its_unit(run):
     clean = pytest.approx(run(job(0.3)).loss)
     for sigma in as_text(pd.DataFrame(stored), "# units: mS/cm"), *plain(stored, units="mS/cm"):
         assert run(job(sigma)).loss == clean, sigma
+    assert run(job(as_text(pd.DataFrame(stored), '# units: "mS/cm"'))).loss == clean
     titled = as_text(pd.DataFrame(stored), "# conductivity (mS/cm)")
     with pytest.raises(adhex.BadInputError, match=":unit=mS/cm"):
         job(titled).check()
@@ -365,6 +407,22 @@ def lead_table(columns, *titles, end=""):
     Path(name := new("csv")).write_text("".join(f"{line}{end}\n" for line in [*titles, *lines]))
     names, values, interval, _ = adhex._core.read_leads(Path(name), lambda name: name[0] == "I")
     return [name.split()[0] for name in names], np.reshape(values, (-1, 2)), interval
+
+
+@pytest.mark.parametrize("row", ["10mm/mV,5mm/mV", "gain=1,gain=0.5", "x1,x2", "normal,inverted"])
+@pytest.mark.parametrize("is_above", [False, True])
+def test_no_row_of_a_table_of_leads_is_passed_over(row, is_above):
+    names = "I,II,III,V1,V2,V3"
+    row = ",".join(np.repeat(row.split(","), 3))
+    waves = np.sin(np.arange(2000)[:, None] / np.arange(50, 56))
+
+    def read(*header):
+        np.savetxt(name := new("csv"), waves, "%.4f", ",", header="\n".join(header), comments="")
+        return adhex._core.read_leads(Path(f"{name}:rate=500"), lambda name: name[0] in "IV")
+
+    with pytest.raises(adhex.BadInputError, match=row.split(",")[-1]):
+        read(row, names) if is_above else read(names, row)
+    assert read(names, ",".join(["mV"] * 6))[1] == read(names)[1]
 
 
 def test_a_table_of_leads_is_read_as_recorders_save_it():

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <sstream>
 
 #include "formats/arrays/columns.hpp"
 #include "formats/text.hpp"
@@ -18,16 +17,7 @@ bool is_among(const std::string& word, std::initializer_list<const char*> words)
   return std::ranges::count(words, lowercase(word)) > 0;
 }
 
-Words words_of(std::string name) {
-  std::ranges::replace_if(
-      name,
-      [](char letter) { return std::string_view("_/,()[]").find(letter) != std::string::npos; },
-      ' ');
-  std::istringstream stream(name);
-  Words words;
-  for (std::string word; stream >> word;) words.push_back(word);
-  return words;
-}
+Words words_of(const std::string& name) { return pieces_of(name, "_/,()[] \t\r\n"); }
 
 bool is_unit_of(const std::string& word, const char* unit) {
   return is_unit(word) && find_unit_change(word, unit).has_value();
@@ -55,8 +45,7 @@ Words words_beside_directions(const std::string& text) {
 std::string unit_among_remarks(const std::string& brackets) {
   if (is_unit(brackets)) return brackets;
   Words units;
-  std::istringstream parts(replaced(brackets, ";", ","));
-  for (std::string part; std::getline(parts, part, ',');) {
+  for (const std::string& part : pieces_of(brackets, ";,")) {
     Words words = words_beside_directions(part);
     if (words.size() == 2 && words.front() == "in") words.erase(words.begin());
     const bool is_alone = words.size() == 1;

@@ -7,7 +7,6 @@
 #include <iterator>
 #include <numeric>
 #include <set>
-#include <sstream>
 
 #include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/columns.hpp"
@@ -263,8 +262,7 @@ std::vector<Mesh> take_meshes(Metadata& metadata, const Shape& shape) {
 
 /// The entries of an attribute such as "valid error" or "y:x".
 Words entries_of_list(const Attributes& attributes, const char* name) {
-  std::istringstream text(replaced(replaced(text_in(attributes, name), ",", " "), ":", " "));
-  return {std::istream_iterator<std::string>(text), {}};
+  return pieces_of(text_in(attributes, name), ",: \t\r\n");
 }
 
 const std::string& variable_of(const StoredAxis& stored) {

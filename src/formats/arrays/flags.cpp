@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <sstream>
 
 #include "base/error.hpp"
 #include "formats/arrays/columns.hpp"
@@ -95,8 +94,7 @@ Words words_of_heading(const std::string& heading) {
 /// Whether a legend in its brackets, such as "(0 = good, 1 = bad)", gives a cell another meaning
 /// than `sense` does.
 bool legend_denies(const std::string& heading, FlagSense sense) {
-  std::istringstream entries(replaced(in_brackets(heading), ";", ","));
-  for (std::string entry; std::getline(entries, entry, ',');) {
+  for (const std::string& entry : pieces_of(in_brackets(heading), ";,")) {
     const std::size_t sign = entry.find_first_of("=:");
     if (sign == std::string::npos) continue;
     const auto cell = flag_keeps(trimmed(entry.substr(0, sign)), sense);

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <filesystem>
 #include <set>
-#include <sstream>
 #include <utility>
 #include <vector>
 
@@ -276,8 +275,7 @@ void add_coordinates(const Hdf5Id& dataset, const Shape& shape, Metadata& metada
   const std::string axes = metadata.axes.empty() ? text_in(metadata.attributes, "axes") : "";
   for (const std::string& listed : {joined_texts(dataset, "coordinates"), replaced(axes, ":", " "),
                                     text_in(metadata.attributes, "ancillary_variables")}) {
-    std::istringstream names(replaced(listed, ",", " "));
-    for (std::string name; !shape.empty() && names >> name;) {
+    for (const std::string& name : pieces_of(shape.empty() ? "" : listed, ", \t\r\n")) {
       const Hdf5Id coordinate(seen.insert(name).second ? open_beside(dataset, name) : -1);
       if (coordinate) add_coordinate(coordinate, shape, metadata);
     }

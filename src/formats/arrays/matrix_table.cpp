@@ -374,8 +374,7 @@ void take_unit(const std::vector<std::string>& headings, Array& array) {
   const std::string first = in_brackets(headings.front());
   const auto other = std::ranges::find_if_not(headings, [&](const std::string& heading) {
     const std::string unit = in_brackets(heading);
-    const auto change = unit.empty() ? std::nullopt : find_unit_change(unit, first);
-    return unit == first || (!first.empty() && change && (*change)(1) == 1);
+    return unit == first || (!first.empty() && is_same_unit(unit, first));
   });
   if (other == headings.end()) {
     if (!first.empty() && first != "-" && first != "1") array.description.unit = first;

@@ -68,10 +68,8 @@ Statement as_sampling(const std::string& text) {
 
 /// Each word must be a unit of voltage, length or time.
 Statement as_units(const std::string& text) {
-  static const std::regex word("[^ ,]+");
   Statement units{Statement::units};
-  for (std::sregex_iterator at(text.begin(), text.end(), word), end; at != end; ++at) {
-    const std::string unit = at->str();
+  for (const std::string& unit : pieces_of(text, " ,")) {
     const std::string voltage = as_voltage_unit(unit);
     if (voltage.empty() && !find_unit_change(unit, "mm") && !find_unit_change(unit, "ms"))
       return {};
@@ -172,11 +170,7 @@ std::string line_of(const Remark& remark) {
 
 }  // namespace
 
-Words tokens_of(const std::string& name) {
-  static const std::regex token(R"([^ _/,;:.()\[\]-]+)");
-  const std::string text = excerpt(name, 200);
-  return {std::sregex_token_iterator(text.begin(), text.end(), token), {}};
-}
+Words tokens_of(const std::string& name) { return pieces_of(excerpt(name, 200), " _/,;:.()[]-"); }
 
 Words hints_in(const std::string& name) {
   static const std::regex temporary(R"(\btmp[a-z\d_]{8}\b)");  // As Python draws them.
@@ -196,8 +190,7 @@ Words hints_in(const std::string& name) {
 std::string as_voltage_unit(const std::string& word) {
   for (const char* unit : {"V", "mV", "uV", "nV"}) {
     // Case does not count, since no heart gives megavolts.
-    const auto change = word.empty() ? std::nullopt : find_unit_change(word, unit);
-    if (lowercase(word) == lowercase(unit) || (change && (*change)(1) == 1)) return unit;
+    if (lowercase(word) == lowercase(unit) || is_same_unit(word, unit)) return unit;
   }
   const bool is_micro = lowercase(word) == "\u00b5v" || lowercase(word) == "\u03bcv";
   return is_micro ? "uV" : "";
@@ -213,7 +206,7 @@ bool is_plain_word(const std::string& word) {
 }
 
 Statement read_statement(const std::string& line) {
-  // Identifiers, dates, settings that change no value, and BIOPAC's first lines.
+  // Identifiers, dates, settings that change no value, BIOPAC's first lines, and programs' stamps.
   static const std::array harmless{
       keyed("(?:patient|subject)(?:_id)?|date|author|institution|conventions|version|namespace|"
             "neurodata_type|object_id|markups_fiducial_file_version",
@@ -222,7 +215,10 @@ Statement read_statement(const std::string& line) {
       keyed(gain_keys, R"(1(?:\.0*)?)"),
       keyed(offset_keys, R"(0(?:\.0*)?)"),
       keyed("resolution", "-1"),
-      form(R"(\S+\.acq|\d+ channels)")};
+      form(R"(\S+\.acq|\d+ channels|\d+(\.\d+){2,}(:\w+)?|NIFTI-[12] Image)"),
+      keyed("(?:(?:created|generated|saved|written)_(?:by|with)_)?(?:fsl|spm|afni|ants|freesurfer|"
+            "mrtrix|(?:simple)?itk|itk_snap|(?:3d_)?slicer|nibabel|matlab|numpy|python)",
+            R"((?:version:? |[vr])?(?:\d[\w.]*|\w{3} +\d+ \d{4}|- realigned|- 3d normalized)?)")};
   static const std::regex units =
       keyed("(?:amplitude_|voltage_)?units?|unit_name", R"((?:1(?:\.0*)? )?(.*))");
   static const std::regex frame = keyed("coordinate_system|frame", "(ras|lps)");

@@ -24,6 +24,10 @@ std::optional<UnitChange> find_unit_change(std::string_view given, std::string_v
 /// The same, where nothing is bad input.
 UnitChange unit_change(std::string_view given, std::string_view wanted);
 
+inline bool is_same_unit(std::string_view one, std::string_view other) {
+  return !one.empty() && find_unit_change(one, other).value_or(UnitChange{0})(1) == 1;
+}
+
 inline double in_unit(double value, std::string_view given, std::string_view wanted) {
   return unit_change(given, wanted)(value);
 }

@@ -311,7 +311,7 @@ Array as_declared(Array array, const FieldSpec& spec, const Use& use,
   if (use.kind == Use::times) return map_as_declared(std::move(array), spec, use);
   if (!array.declared.empty()) bad_input("only a recording or a table of points is described");
   if (use.kind == Use::parameter && array.description.unit.empty())
-    array.description.unit = unit_in_title(array.title, use.unit);
+    array.description.unit = Hearing(array, spec).unit_of_field(use.unit);
   return array;
 }
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <regex>
-#include <sstream>
 
 #include "formats/inputs/recording_header.hpp"
 #include "formats/text.hpp"
@@ -12,17 +11,32 @@
 namespace adhex::formats {
 namespace {
 
-bool is_same_unit(const std::string& one, const std::string& other) {
-  const auto change = find_unit_change(one, other);
-  return change && (*change)(1) == 1;
+/// The units of `wanted`'s quantity among the words of `line`, also as "mS_cm" or "ms/cm". One that
+/// is an ordinary word or letter too counts only where a unit is due, as in "(s)".
+Words units_in(const std::string& line, const std::string& wanted) {
+  static const std::regex weak("[a-zA-Z]|[unckM]s|second");
+  static const std::regex per(" ?/ ?|[ _]per[ _]");
+  std::string text = std::regex_replace(line, per, "/");
+  if (wanted == "S/m") text = replaced(text, "s/", "S/");
+  const Words words = pieces_of(text, " _#\"',;:=.()[]{}");
+  Words units;
+  for (std::size_t i = 0; i < words.size(); ++i) {
+    const std::string next = i + 1 < words.size() ? words[i + 1] : "?";
+    for (const std::string& unit : {words[i], words[i] + '/' + next, words[i] + ' ' + next}) {
+      if (!find_unit_change(unit, wanted)) continue;
+      if (!std::regex_match(unit, weak) ||
+          std::regex_search(text, std::regex(R"(([(\[:=]| in )[ "']*)" + unit + R"(\b)")))
+        units.push_back(unit);
+    }
+  }
+  return units;
 }
 
 }  // namespace
 
 Hearing::Hearing(const Array& array, const FieldSpec& spec) : array_(array), spec_(spec) {
   std::string name;
-  std::istringstream title(array.title);
-  for (std::string line; std::getline(title, line);) {
+  for (const std::string& line : pieces_of(array.title, "\n")) {
     const std::size_t at = line.find(own_name_key);
     if (at != 0 && !(at == 2 && line[0] == '#'))
       hear(line);
@@ -205,22 +219,28 @@ double Hearing::number(const char* key, double otherwise) {
   return parse_number(take(key)).value_or(otherwise);
 }
 
-std::string unit_in_title(const std::string& text, const std::string& wanted) {
-  static const std::regex ends_in_unit(
-      R"((?:[# ]*(units?)[ :=]+|.*(?:[=:(\[]| in ) *)([^\d =:()\[\]][^=:()\[\]]*?)[)\] ]*)",
-      std::regex::icase);
+std::string Hearing::unit_of_field(const std::string& wanted) const {
+  static const std::regex stated(R"([# "'{]*(.*?)units?[ "':=]+(.*?)[ "'},]*)", std::regex::icase);
+  static const std::regex key("(^|[^a-z])units?(?![a-z])", std::regex::icase);
+  if (wanted.empty() || wanted == "1") return {};
+  std::string text = array_.title;
+  for (const NameList& row : array_.lists) text += fmt::format("{}\n", fmt::join(row.names, " "));
+  if (!is_in_memory()) text += array_file_of(source()).stem().string();
   std::string unit;
-  std::istringstream title(text);
-  for (std::string whole; !wanted.empty() && wanted != "1" && std::getline(title, whole);) {
-    const std::string line = excerpt(whole, 200);
+  for (const std::string& whole : pieces_of(text, "\n")) {
+    const std::string line = excerpt(trimmed(whole), 400);
     std::smatch found;
-    if (!std::regex_match(line, found, ends_in_unit) || !find_unit_change(found.str(2), wanted))
-      continue;
-    if (found[1].matched && unit.empty()) unit = found[2];
-    if (is_same_unit(found[2], unit.empty() ? wanted : unit)) continue;
-    bad_input(
-        R"(it has "{}", which may give its unit; state that after its name, as ":unit={}", or as its own attribute "units")",
-        trimmed(line), found.str(2));
+    const bool is_stated = std::regex_match(line, found, stated) && is_unit(found.str(2));
+    if (is_stated && unit.empty() && found.length(1) == 0 && find_unit_change(found.str(2), wanted))
+      unit = found[2];
+    Words named = units_in(line, wanted);
+    if (named.empty() && !is_stated && std::regex_search(line, key)) named.emplace_back("?");
+    for (const std::string& one : named) {
+      if (is_same_unit(one, unit.empty() ? wanted : unit)) continue;
+      bad_input(
+          R"(it has "{}", which may give its unit; state that after its name, as ":unit={}", or as its own attribute "units")",
+          line, one);
+    }
   }
   return unit;
 }

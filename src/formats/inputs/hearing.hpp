@@ -26,6 +26,10 @@ class Hearing {
   /// The unit of `wanted`'s quantity. Empty if nothing gives one. `own` is the values' own.
   std::string unit(const char* key, const std::string& wanted, const std::string& own);
 
+  /// From a line such as "units: mS/cm". Any other mention of a unit may be about another array, so
+  /// it is refused if it would change the values.
+  std::string unit_of_field(const std::string& wanted) const;
+
   /// An axis of times holds against a stated rate, which may be from before it was resampled.
   /// `stride` is the step of one that may count samples instead. Returns whether a rate was given.
   bool rate(std::optional<double> interval, bool has_clock, double stride,
@@ -65,8 +69,5 @@ class Hearing {
   Options missing_;                         ///< The keys that the job lacks, with their defaults.
   std::set<std::string> taken_;
 };
-
-/// That of a field, from a line such as "units: mS/cm". Any other line may be about another array.
-std::string unit_in_title(const std::string& text, const std::string& wanted);
 
 }  // namespace adhex::formats

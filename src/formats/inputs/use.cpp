@@ -150,8 +150,7 @@ void weigh_labels(const Array& array, const std::string& wanted, const Reporter&
     std::string unit = unit_in_brackets(label);
     if (is_column && unit.empty()) unit = label.ends_with("_V") ? "V" : voltage_unit_in(label);
     if (unit.empty() || (unit == "V" && !is_column)) continue;  // As in "ventricle (V)".
-    const auto change = find_unit_change(unit, wanted);
-    if (!change || change->times == change->over) continue;
+    if (!find_unit_change(unit, wanted) || is_same_unit(unit, wanted)) continue;
     reporter.doubt({"units",
                     fmt::format(R"(its values are taken as {}, but its label "{}" says {})", wanted,
                                 excerpt(label), unit),

@@ -2,7 +2,6 @@
 
 #include <cstdlib>
 #include <set>
-#include <sstream>
 
 #include "formats/job/section.hpp"
 #include "formats/text.hpp"
@@ -19,11 +18,8 @@ Accepted accepted_by_environment() {
   // It accepts a doubt for many jobs, without editing them. It is unset because a doubt stops a
   // likely mistake. Set it for a sweep whose doubt you have checked once. See journal/doubts.md.
   const char* given = ::secure_getenv("ADHEX_ACCEPT");
-  std::istringstream list(given != nullptr ? given : "");
-  for (std::string item; std::getline(list, item, ',');) {
-    const Json name = std::string(trimmed(item));
-    if (!trimmed(item).empty()) names.push_back(known(Entry(&name, "ADHEX_ACCEPT")));
-  }
+  for (const Json name : pieces_of(given != nullptr ? given : "", ", \t\r\n"))
+    names.push_back(known(Entry(&name, "ADHEX_ACCEPT")));
   return names;
 }
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <map>
 #include <regex>
-#include <sstream>
 
 #include "formats/arrays/axis_names.hpp"
 #include "formats/arrays/columns.hpp"
@@ -13,6 +12,7 @@
 #include "formats/arrays/spellings.hpp"
 #include "formats/arrays/statements.hpp"
 #include "formats/blame.hpp"
+#include "formats/inputs/declaration.hpp"
 #include "formats/inputs/name_matches.hpp"
 #include "formats/inputs/named_axes.hpp"
 #include "formats/inputs/recording_header.hpp"
@@ -75,8 +75,7 @@ bool counts_samples(const Axis& clock) {
 
 /// In ms, by the first line of its title that surely gives its sampling.
 std::optional<double> stated_interval(const Array& table) {
-  std::istringstream title(table.title);
-  for (std::string line; std::getline(title, line);) {
+  for (const std::string& line : pieces_of(table.title, "\n")) {
     const Statement statement = read_statement(line);
     if (statement.kind == Statement::sampling) return statement.intervals.front();
   }
@@ -122,6 +121,9 @@ LeadTable read_lead_table(const std::filesystem::path& path, const NameTest& is_
     const ArrayPtr read =
         read_for(*beat.signals, std::move(table), file, {}, {path, file.accepted, found.notes});
     if (read->headings.empty() || read->electrodes) bad_input("its columns need the leads' names");
+    const ListedReceivers own{.positions = std::vector<Point>(read->headings.size()),
+                              .columns = {{"name", read->headings, true}}};
+    weigh_trace_names(*read, own, *beat.signals, file);
     found.headings = read->headings;
     found.values = all_values(*read);
     return found;
