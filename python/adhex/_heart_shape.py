@@ -23,7 +23,7 @@ _LEAST_OPENING, _MOST_OPENING = 0.01, 0.33  # Of the endocardium's area.
 _END = 0.93  # The quantile of a cavity's lining beyond which its end lies.
 _RAYS, _LEAST_HOLE = 2000, 0.15  # Its radius in radians, from the cavity's centre.
 _OPPOSITE_COSINE = -0.9
-_CLEARLY_WIDER = 1.3
+_CLEARLY_WIDER, _CLEARLY_TAPERED = 1.3, 1.15  # At the cavity's ends, and over its outer thirds.
 _RV_HIGHER = 0.04  # Of the left cavity's length. The right ventricle tapers sooner.
 _USUAL_COSINE = 0.87
 _MOST_ASKEW_COSINE = 0.6
@@ -157,9 +157,8 @@ def base_of(surface: Surface, of_lv: Mask, rv: Array, apex: Sequence[float] | No
     # A stack that ends before the apex leaves two openings, and the base's need not be the wider.
     heights = (points - centre) @ way
     ends = [points[sign * heights > np.quantile(sign * heights, _END)] for sign in (1, -1)]
-    widths = [np.linalg.norm(end - end.mean(axis=0), axis=1) for end in ends]
     signs = [
-        _sign_beyond(np.log(widths[0].mean() / widths[1].mean()), np.log(_CLEARLY_WIDER)),
+        _wider_end(points, heights, ends),
         _sign_beyond((rv - centre).mean(0) @ way / np.ptp(heights), _RV_HIGHER) if len(rv) else 0,
         _sign_beyond(max(_USUAL_BASES @ way, key=abs), _USUAL_COSINE),
     ]
@@ -170,6 +169,20 @@ def base_of(surface: Surface, of_lv: Mask, rv: Array, apex: Sequence[float] | No
             f"the apex; give --apex {first} or --apex {second}, which are those ends in mm"
         )
     return way if sum(signs) > 0 else -way
+
+
+def _wider_end(points: Array, heights: Array, ends: list[Array]) -> int:
+    """1 for the first, -1 for the second, or 0. An apex tapers over a third of the cavity. A base
+    may be as narrow, but only in its last slice."""
+
+    def width(ring: Array) -> float:
+        return float(np.linalg.norm(ring - ring.mean(axis=0), axis=1).mean())
+
+    shares = (heights - heights.min()) / np.ptp(heights)
+    thirds = [points[abs(shares - middle) < 1 / 12] for middle in (3 / 4, 1 / 4)]
+    at_ends = _sign_beyond(np.log(width(ends[0]) / width(ends[1])), np.log(_CLEARLY_WIDER))
+    within = _sign_beyond(np.log(width(thirds[0]) / width(thirds[1])), np.log(_CLEARLY_TAPERED))
+    return at_ends if at_ends == within else 0
 
 
 def _way_through(lining: Array) -> Array | None:

@@ -348,6 +348,20 @@ def test_a_ventricle_that_is_open_at_both_ends_stands_upright(inner, capsys):
     assert "the septum's side is a guess" in capsys.readouterr().out
 
 
+@pytest.mark.parametrize("inner", [[24, 26, 27, 27, 27, 26, 25, 17], [23, 25, 25, 25, 25, 24, 14]])
+def test_a_narrow_last_slice_is_not_taken_for_an_apex(inner, capsys):
+    write_stack("neck.nii", inner, np.eye(3))
+    heart(f"neck.nii --wall {WALL} --lv {LV} --spacing 1.5 --out neck", 2)
+    assert "give --apex" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_lone_ventricle_that_tapers_needs_no_apex(order):
+    write_stack("lone.nii", [12, 17, 21, 24, 25, 26, 26, 23][::order], np.eye(3))
+    heart(f"lone.nii --wall {WALL} --lv {LV} --spacing 1.5 --out lone")
+    assert order * (sites("lone", np.eye(3))[:, 2].mean() - 35) > 0
+
+
 @pytest.mark.parametrize(
     ("signs", "answer"), [((1, 1, 1), "no"), ((-1, -1, 1), "no"), ((-1, 1, 1), "yes")]
 )
