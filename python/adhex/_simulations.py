@@ -199,13 +199,13 @@ class Simulation(Function, ABC):
         return self._read([self._evaluate(fields, beat=self._beats)])
 
     def _begin(self, members: Array, passes: list[_Pass]) -> list[Array]:
-        """Each beat is a job, so that all of them can pause at once."""
+        """Each beat is a job, so that all of them can pause at once. So it is without a pause:
+        in a job of several, a beat can keep another's tiles awake, which changes its last bits."""
         beats = len(self._beats)
         jobs = len(members) * beats
-        if jobs > MOST_AT_ONCE or (jobs > 1 and not self._backoff.is_due()):
-            return side_by_side([partial(self._simulate, one) for one in members])
+        pauses = jobs == 1 or (jobs <= MOST_AT_ONCE and self._backoff.is_due())
         calls = [
-            partial(self._for_beat, beat, self._begin_beat, fields, one)
+            partial(self._for_beat, beat, self._begin_beat, fields, one if pauses else None)
             for fields, one in zip(members, passes, strict=True)
             for beat in range(beats)
         ]
@@ -222,16 +222,18 @@ class Simulation(Function, ABC):
                 error.add_note(f"adhex ran the job's beat[{beat}] by itself, as its only one")
             raise
 
-    def _begin_beat(self, beat: int, fields: Array, one: _Pass) -> Result:
-        seeded = self._seeded(beat, np.broadcast_to(0.0, self.shape))
-        with self._running() as cluster:
-            job = one.jobs[beat] = PausedJob(cluster, self._gradient_job(fields, beat=[seeded]))
-            result = job.forward()
-        if result is None:
+    def _begin_beat(self, beat: int, fields: Array, one: _Pass | None) -> Result:
+        """It pauses if it has a pass to keep the job in."""
+        if one is not None:
+            seeded = self._seeded(beat, np.broadcast_to(0.0, self.shape))
+            with self._running() as cluster:
+                job = one.jobs[beat] = PausedJob(cluster, self._gradient_job(fields, beat=[seeded]))
+                result = job.forward()
+            if result is not None:
+                self._evaluated = True
+                return result
             job.discard()
-            return self._evaluate(fields, beat=[self._beats[beat]])
-        self._evaluated = True
-        return result
+        return self._evaluate(fields, beat=[self._beats[beat]])
 
     def _end_beat(
         self, beat: int, fields: Array, job: PausedJob | None, cotangent: Array, dense: bool = False

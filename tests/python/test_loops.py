@@ -100,6 +100,23 @@ def test_a_backward_pass_without_a_pause_is_still_a_job_for_each_beat(local: adh
     assert last_id(local) - before == len(COTANGENT) + 1
 
 
+def test_a_lost_pause_changes_no_bit_of_later_maps(local: adhex.Cluster) -> None:
+    """In one job, the beat with an initial state would keep the other's tiles awake."""
+    site = {"center": [2, 2, 0], "radius": 1.5, "duration": 2, "amplitude": 0.9}
+    job = {
+        "kind": "forward",
+        "grid": {"shape": [48, 48, 1], "spacing": 0.5},
+        "time": {"duration": 70},
+        "tissue": {"sigma_l": 0.45, "sigma_t": 0.3},
+        "beat": [{"stimulus": [site]}, {"stimulus": [site], "initial": {"h": 0.9}}],
+    }
+    maps = adhex.jax.activation_maps(job, ["sigma_l"], local)
+    times, backward = jax.vjp(maps, 0.45)
+    local.future(unfinished(local)[0]["id"]).cancel()
+    backward(times)
+    np.testing.assert_array_equal(jax.vjp(maps, 0.45)[0], times)
+
+
 def test_a_cotangent_is_sent_again_after_a_restore(
     cluster: LastingCluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
 ) -> None:
