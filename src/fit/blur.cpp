@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/numerics.hpp"
+#include "base/planted.hpp"
 #include "fit/smoother.hpp"
 #include "fit/sweeps.hpp"
 #include "grid/places.hpp"
@@ -16,6 +17,7 @@ constexpr double accuracy = 2.5;
 
 /// Every processor has vectors of 16 bytes.
 using TwoCells = double __attribute__((vector_size(16)));
+using TwoWords = Parity __attribute__((vector_size(16)));
 
 }  // namespace
 
@@ -39,6 +41,8 @@ Blurring::Blurring(const Blur& op, const Cells& cells, const Values& owned) : ce
   tables_.add(planes_);
   tables_.parity = tables_.actual_parity();
   solutions_ = {cells.pad(owned), Values(cells.padded_count())};
+  source_.resize(cells.padded_count());
+  parity_ = parity_of(std::as_bytes(std::span(owned)));
 }
 
 void Blurring::add_stretches(const Box& plane) {
@@ -76,7 +80,13 @@ std::span<Values> Blurring::stale() {
 void Blurring::sweep() {
   const FlushSubnormals flush;
   const std::size_t first = swept_ % sweeps_.size();
-  if (first == 0) source_ = solutions_[0];
+  if (first == 0) {
+    Parity changes = 0;
+    for (std::size_t i = 0; i < source_.size(); ++i) replace(source_[i], solutions_[0][i], changes);
+    parity_ ^= changes;
+  }
+  for (Values* values : {&source_, &solutions_.front(), &solutions_.back()})
+    plant_flip("flip-in-a-blur", *values);
   const std::size_t sweeps = sweeps_in_round();
   const std::size_t planes = planes_.size() - 1;
   for (std::size_t front = 0; front < planes + sweeps; ++front) {
@@ -90,13 +100,14 @@ void Blurring::sweep() {
 }
 
 /// It overwrites `before` with the next solution.
-void Blurring::sweep_plane(const Sweep& by, std::size_t plane, const Values& now,
-                           Values& before) const {
+void Blurring::sweep_plane(const Sweep& by, std::size_t plane, const Values& now, Values& before) {
   const double gain = by.gain / pivot_;
   const double diagonal = 1 + 2 * (coupling_[0] + coupling_[1] + coupling_[2]);
   const double of_own = 1 + by.momentum - gain * diagonal;
   const double of_earlier = -by.momentum;
   const Point of_neighbours{gain * coupling_[0], gain * coupling_[1], gain * coupling_[2]};
+  const bool has_momentum = by.momentum != 0;
+  TwoWords changes{};
   // A flipped bit in the tables is found only after they have been used.
   const std::size_t end = std::min(planes_[plane + 1], stretches_.size());
   for (std::size_t place = planes_[plane]; place < end; ++place) {
@@ -110,8 +121,6 @@ void Blurring::sweep_plane(const Sweep& by, std::size_t plane, const Values& now
     const double* const own = &now[start(0)];
     const double* const source = &source_[start(0)];
     double* const next = &before[start(0)];
-    // Without momentum the earlier solution is of another step, and may not be finite.
-    const double* const earlier = by.momentum == 0 ? own : next;
     const auto update = [&]<class Lanes>(Lanes /*type*/, std::size_t i) {
       const auto at = [&](const double* values) {
         Lanes lanes;
@@ -121,17 +130,26 @@ void Blurring::sweep_plane(const Sweep& by, std::size_t plane, const Values& now
       const Lanes flowing = of_neighbours[0] * (at(sides[0]) + at(sides[1])) +
                             of_neighbours[1] * (at(sides[2]) + at(sides[3])) +
                             of_neighbours[2] * (at(sides[4]) + at(sides[5]));
-      const Lanes sum = of_own * at(own) + of_earlier * at(earlier) + gain * at(source) + flowing;
+      // Without momentum the earlier solution is of another step, and may not be finite.
+      const Lanes earlier = has_momentum ? at(next) : at(own);
+      const Lanes sum = of_own * at(own) + of_earlier * earlier + gain * at(source) + flowing;
+      changes ^=
+          std::bit_cast<TwoWords>(TwoCells{sum}) ^ std::bit_cast<TwoWords>(TwoCells{at(next)});
       std::memcpy(next + i, &sum, sizeof sum);
     };
     std::size_t i = 0;
     for (; i + 2 <= count; i += 2) update(TwoCells{}, i);
     if (i < count) update(0.0, i);
   }
+  parity_ ^= changes[0] ^ changes[1];
 }
 
 Values Blurring::result() const {
   tables_.check();
+  model::Guarded vectors{"vectors of a blur", parity_};
+  for (const Values* values : {&source_, &solutions_.front(), &solutions_.back()})
+    vectors.add(*values);
+  vectors.check();
   return cells_.unpad(solutions_[0]);
 }
 

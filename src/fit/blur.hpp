@@ -21,7 +21,10 @@ class Blurring {
 
   /// Padded vectors.
   std::span<Values> stale();
+  /// The running parity of all its vectors, which whoever fills them must keep.
+  Parity& parity() { return parity_; }
   void sweep();
+  /// Throws halo::Corrupted if a bit has flipped since it was made.
   Values result() const;
 
  private:
@@ -34,7 +37,7 @@ class Blurring {
 
   void add_stretches(const Box& plane);
   int sweeps_in_round() const;
-  void sweep_plane(const Sweep& by, std::size_t plane, const Values& now, Values& before) const;
+  void sweep_plane(const Sweep& by, std::size_t plane, const Values& now, Values& before);
 
   const Cells& cells_;
   Point coupling_{};  ///< Between neighbours along each axis.
@@ -46,6 +49,7 @@ class Blurring {
   model::Guarded tables_{"stretches of a blur"};
   std::array<Values, 2> solutions_;  ///< After the last sweep, and before it.
   Values source_;
+  Parity parity_ = 0;
 };
 
 }  // namespace adhex::fit

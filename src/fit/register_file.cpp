@@ -36,6 +36,12 @@ Values& Registers::at(const std::string& name) {
   return (*this)[name];
 }
 
+std::pair<Values&, Parity&> Registers::with_parity(const std::string& name) {
+  if (written_.erase(name) > 0) parities_.emplace(name, parity(name));
+  read(name);
+  return {values_.at(name), parities_.at(name)};
+}
+
 void Registers::put(const std::string& name, Values values, Parity parity) {
   (*this)[name] = std::move(values);
   written_.erase(name);

@@ -31,9 +31,14 @@ class Registers {
   Values& operator[](const std::string& name);
   /// The same of one that exists.
   Values& at(const std::string& name);
+  /// One that exists, for a loop that changes it by replace(). It stays sealed, and counts as read.
+  std::pair<Values&, Parity&> with_parity(const std::string& name);
   /// Writes a register whose parity is known, so that it is sealed at once.
   void put(const std::string& name, Values values, Parity parity);
   void erase(const std::string& name);
+
+  /// Of one that exists. A sealed one's costs nothing.
+  Parity parity(const std::string& name) const;
 
   void seal();
   void check() const;
@@ -49,7 +54,6 @@ class Registers {
   void keep_only(const std::set<std::string, std::less<>>& kept);
 
  private:
-  Parity parity(const std::string& name) const;
   void check_names() const;
   void verify(const std::string& name) const;
 

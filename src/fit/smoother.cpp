@@ -67,9 +67,11 @@ void sweep(const Sweep& op, const Values& padded, Registers& registers) {
   const Values& mass = registers.read(mass_name);
   const Values& pivots = registers.read(pivot_name);
   const Values& source = registers.read(source_name);
-  Values& solution = registers.at(solution_name);
-  Values& change = registers[change_name];
-  if (op.momentum == 0) change.assign(solution.size(), 0);
+  if (op.momentum == 0) registers[change_name].assign(source.size(), 0);
+  const auto [solution, of_solution] = registers.with_parity(solution_name);
+  const auto [change, of_change] = registers.with_parity(change_name);
+  Parity moved = 0;
+  Parity changed = 0;
   for (std::size_t i = 0; i < solution.size(); ++i) {
     if (std::isinf(mass[i])) continue;
     double residual = source[i] - mass[i] * solution[i];
@@ -79,9 +81,11 @@ void sweep(const Sweep& op, const Values& padded, Registers& registers) {
       const std::size_t neighbour = std::min<std::size_t>(link.neighbour, padded.size() - 1);
       residual += link.weight * padded[neighbour] - std::abs(link.weight) * solution[i];
     }
-    change[i] = op.momentum * change[i] + op.gain * residual / pivots[i];
-    solution[i] += change[i];
+    replace(change[i], op.momentum * change[i] + op.gain * residual / pivots[i], changed);
+    replace(solution[i], solution[i] + change[i], moved);
   }
+  of_solution ^= moved;
+  of_change ^= changed;
 }
 
 }  // namespace adhex::fit

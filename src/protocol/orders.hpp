@@ -55,8 +55,9 @@ struct Order {
   /// If not 0, a block that has handed over this save waits, since the job is to move there.
   std::uint32_t halt = 0;
   std::uint32_t summed = 0;  ///< The last stage whose totals the sender has from this node.
+  bool seeks_flip = false;   ///< A check has failed, so each block is to check its own memory.
   ADHEX_FIELDS(job, epoch, setup, stage, stage_number, save_plan, recorded, dismiss, job_over,
-               clock, halt, summed)
+               clock, halt, summed, seeks_flip)
 };
 
 /// Why blocks have stopped.

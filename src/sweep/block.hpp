@@ -30,6 +30,8 @@ class Block {
   /// Runs to the next request, or returns null when the ops are done. Throws halo::Unsound if a
   /// check fails, and a Failure if the job can't be run at all.
   const Request* resume();
+  /// Throws halo::Corrupted if a bit has flipped in its memory. It may be waiting for ghosts.
+  void throw_if_flipped() const;
   /// Whether a bit has flipped in its memory. reset() does not mend that: make a new block.
   bool is_corrupted() const { return corrupted_ || !has_its_problem(); }
 

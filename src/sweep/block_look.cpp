@@ -10,6 +10,7 @@ namespace adhex::sweep {
 Routine Block::run(const Look& op) {
   const int side = op.cells < 0 ? -1 : 1;
   ghosts_->set_beat(0);
+  registers_.seal();
   Values values = get(op.name);
   Places places;
   for (int left = std::abs(op.cells); left > 0; left -= cells_->depth()) {

@@ -102,8 +102,8 @@ Routine Ghosts::fill(std::string_view name, Values& padded, Parity* parity) {
   return transfer_field(Pass::field, name, padded, parity);
 }
 
-Routine Ghosts::fill_nearest(std::string_view name, Values& padded) {
-  return transfer_field(Pass::field, name, padded, nullptr, false);
+Routine Ghosts::fill_nearest(std::string_view name, Values& padded, Parity& parity) {
+  return transfer_field(Pass::field, name, padded, &parity, false);
 }
 
 Routine Ghosts::scatter_add(std::string_view name, Values& padded, Parity* parity, double* errors) {

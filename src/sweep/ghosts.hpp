@@ -60,7 +60,7 @@ class Ghosts {
   Routine scatter_add(std::string_view name, Values& padded, Parity* parity = nullptr,
                       double* errors = nullptr);
   /// Fills only the first layer of ghosts.
-  Routine fill_nearest(std::string_view name, Values& padded);
+  Routine fill_nearest(std::string_view name, Values& padded, Parity& parity);
 
   /// Recomputation is checked like all else, but left out of it: a name counts once.
   halo::Ledger& ledger() { return ledger_; }

@@ -89,6 +89,7 @@ void BlockTasks::choose_threads(const model::Problem& problem) {
 
 bool BlockTasks::Member::wake() {
   if (!waiting) return false;
+  if (seeks_flip) return std::exchange(waiting, false);
   const bool is_urgent = mailboxes[awaited.value()].complete();
   if (!is_urgent && !(idle_lane && mailboxes[*idle_lane].complete())) return false;
   fills_idle_time = !is_urgent;
@@ -149,7 +150,12 @@ Task BlockTasks::task_of(Member& member) {
 void BlockTasks::work(Member& member) const {
   try {
     {
-      const std::lock_guard lock(member.mutex);
+      std::unique_lock lock(member.mutex);
+      if (member.awaited && std::exchange(member.seeks_flip, false)) {
+        lock.unlock();
+        std::get<sweep::Await*>(*member.stop.request)->fresh.clear();  // They have been started.
+        return member.block->throw_if_flipped();
+      }
       member.block->context().save_plan = member.save_plan;
       if (auto lane = std::exchange(member.awaited, {})) {
         if (!member.mailboxes[*lane].complete()) lane = member.idle_lane.value();
@@ -241,6 +247,16 @@ void BlockTasks::set_tick(int tick) {
   for (auto& [index, member] : members_) {
     const std::lock_guard lock(member.mutex);
     member.tallies.slowest_tick = member.tallies.fastest_tick = tick;
+  }
+}
+
+void BlockTasks::seek_flip() {
+  for (auto& [index, member] : members_) {
+    std::unique_lock lock(member.mutex);
+    member.seeks_flip = true;
+    if (!member.wake()) continue;
+    lock.unlock();
+    host_.compute(task_of(member));
   }
 }
 

@@ -62,6 +62,8 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
   void start(std::size_t index, sweep::Block& block);
   /// The same, once a stopped block's request is answered.
   void resume(std::size_t index);
+  /// Each block checks its memory as soon as it waits for ghosts, which may never come.
+  void seek_flip();
   /// Starts no further task. Returns the blocks that were waiting for ghosts, which never stop.
   std::vector<std::size_t> close();
 
@@ -88,6 +90,7 @@ class BlockTasks : public std::enable_shared_from_this<BlockTasks> {
     bool waiting = false;  ///< For the transfer in lane `awaited`, with no task.
     Duration waiting_since{};
     bool closed = false;
+    bool seeks_flip = false;  ///< Its next wait is broken off for that, and then goes on.
     std::optional<std::size_t> awaited;
     std::optional<std::size_t> idle_lane;  ///< See sweep::Await.
     std::array<Mailbox, halo::lanes> mailboxes;

@@ -32,8 +32,9 @@ void EpochWorker::obey(const Order& order) {
   summed_ = std::max(summed_, order.summed);
   if (order.stage_number < order_.stage_number && !order.dismiss) return;
   const bool new_stage = order.stage_number > order_.stage_number && !order.stage.empty();
-  const bool news = new_stage || order.dismiss || order.save_plan != order_.save_plan ||
-                    order.halt != order_.halt;
+  const bool seeks_flip = order.seeks_flip && !std::exchange(order_.seeks_flip, true);
+  const bool news = new_stage || seeks_flip || order.dismiss ||
+                    order.save_plan != order_.save_plan || order.halt != order_.halt;
   order_.halt = order.halt;
   order_.save_plan = order.save_plan;
   order_.recorded = std::max(order_.recorded, order.recorded);
@@ -44,6 +45,7 @@ void EpochWorker::obey(const Order& order) {
     order_.stage_number = order.stage_number;
   }
   if (news) pass_order_down();
+  if (seeks_flip) local_.seek_flip();
   local_.halt_at(order_.halt);
   local_.set_save_plan(order_.save_plan);
   local_.save_io().forget_up_to(order_.recorded);

@@ -38,6 +38,8 @@ class LocalBlocks {
   /// Blocks wait once they have handed over this save, until another number is given.
   void halt_at(std::uint32_t save);
 
+  void seek_flip() { tasks_->seek_flip(); }
+
   Router& router() { return router_; }
   SaveIo& save_io() { return save_io_; }
   /// Of the stage that has begun.

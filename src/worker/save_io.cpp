@@ -139,7 +139,8 @@ void SaveIo::put(std::size_t block, const sweep::Save::Piece& piece, store::Wort
       damaged_ = {.message = fmt::format("block {}: its {} changed in memory before it was saved",
                                          block, piece.name),
                   .failed_on = host_.name(),
-                  .corrupted = true};
+                  .corrupted = true,
+                  .spares_saves = piece.sum.value_or(sum) != sum};
       return changed_();
     }
     const auto stored = [=, this, size = piece.bytes.size()](const store::Put& put) {

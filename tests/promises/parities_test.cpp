@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/planted.hpp"
+#include "halo/unsound.hpp"
 #include "promises/rig.hpp"
 #include "sweep/observer.hpp"
 
@@ -65,6 +66,27 @@ void expect_found(const Scene& scene, const std::vector<Flip>& flips) {
     EXPECT_EQ(rig.outcome->digest, calm.digest);
     ASSERT_EQ(rig.troubles.size(), 1U);
     EXPECT_THAT(rig.troubles[0].cause, HasSubstr("memory of its " + flip.array));
+    EXPECT_TRUE(rig.troubles[0].spares_saves);
+  }
+}
+
+// The flipped block then waits for that neighbour's ghosts, and never reaches its own check.
+TEST(Parities, AFlipSparesTheSavesThoughANeighboursCheckFailsFirst) {
+  const Scene scene = rod(JobKind::gradient, 400);
+  const Outcome calm = outcome_of(scene);
+  for (const int nodes : {1, 3}) {
+    Rig rig(cut(scene), nodes);
+    sweep::round_observer() = [](const sweep::ComputedRound& round) {
+      if (round.epoch != 1 || round.pass != Pass::reverse) return;
+      const int x = round.cells.owned().lo[0];
+      if (x == 16 && round.round == 60) flip_the_largest(round.arrays(), {.array = "coefficients"});
+      if (x == 0 && round.round == 52) throw halo::Unsound("the state is not what it first was");
+    };
+    rig.run();
+    sweep::round_observer() = {};
+    EXPECT_EQ(rig.outcome.value_or(Outcome()).digest, calm.digest);
+    ASSERT_EQ(rig.troubles.size(), 1U);
+    EXPECT_THAT(rig.troubles[0].cause, HasSubstr("memory of its coefficients"));
     EXPECT_TRUE(rig.troubles[0].spares_saves);
   }
 }

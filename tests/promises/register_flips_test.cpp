@@ -119,8 +119,8 @@ TEST(RegisterFlips, AreCaughtInAFitsFieldsAndHistory) {
                 {"iterate", "level", "sigma_l", "fibre_x", "grad_sigma_l"});
 }
 
-// The smoother's matrix is written once, and then rests through a long run of brief ops.
-TEST(RegisterFlips, AreCaughtInTheSmoothersMatrixBetweenItsSweeps) {
+// The smoother's vectors rest while each of its sweeps waits for ghosts.
+TEST(RegisterFlips, AreCaughtInTheSmoothersVectorsBetweenItsSweeps) {
   CutJob job = two_beats(JobKind::fit);
   fit::Settings& settings = job.job.fit;  // Only a preconditioned search has such a matrix.
   settings.staged = settings.automatic = true;
@@ -129,19 +129,26 @@ TEST(RegisterFlips, AreCaughtInTheSmoothersMatrixBetweenItsSweeps) {
   Rig calm(job, 3);
   calm.run();
 
-  const Fields* registers = nullptr;
-  sweep::registers_observer() = [&](const Fields& of_block) {
-    if (registers == nullptr) registers = &of_block;
-  };
-  Rig rig(job, 3);
-  rig.run([&] { return registers != nullptr && registers->contains(fit::pivot_name); });
-  sweep::registers_observer() = {};
-  ASSERT_FALSE(rig.outcome);
-  auto& pivot = const_cast<double&>(registers->at(fit::pivot_name).back());
-  pivot = std::bit_cast<double>(std::bit_cast<std::uint64_t>(pivot) ^ 1ULL << 50);
-  rig.run();
-  EXPECT_EQ(rig.outcome.value_or(Outcome()).digest, calm.outcome.value().digest);
-  EXPECT_EQ(rig.troubles.size(), 1U);
+  for (const char* name :
+       {fit::pivot_name, fit::source_name, fit::solution_name, fit::change_name}) {
+    SCOPED_TRACE(name);
+    const Fields* registers = nullptr;
+    sweep::registers_observer() = [&](const Fields& of_block) {
+      if (registers == nullptr) registers = &of_block;
+    };
+    Rig rig(job, 3);
+    rig.run([&] {
+      return registers != nullptr && registers->contains(fit::pivot_name) &&
+             registers->contains(name == fit::pivot_name ? name : fit::change_name);
+    });
+    sweep::registers_observer() = {};
+    ASSERT_FALSE(rig.outcome);
+    auto& value = const_cast<double&>(registers->at(name).back());
+    value = std::bit_cast<double>(std::bit_cast<std::uint64_t>(value) ^ 1ULL << 50);
+    rig.run();
+    EXPECT_EQ(rig.outcome.value_or(Outcome()).digest, calm.outcome.value().digest);
+    EXPECT_EQ(rig.troubles.size(), 1U);
+  }
 }
 
 }  // namespace

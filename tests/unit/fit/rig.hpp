@@ -112,8 +112,11 @@ class Rig {
         for (std::size_t i = 0; auto& [cells, registers] : blocks_)
           registers[solution_name] = cells.unpad(all[i++].stale()[vector]);
         const Values whole = gather(solution_name);
-        for (std::size_t i = 0; const auto& [cells, registers] : blocks_)
-          all[i++].stale()[vector] = part(whole, cells, cells.padded());
+        for (std::size_t i = 0; const auto& [cells, registers] : blocks_) {
+          Blurring& one = all[i++];
+          for (std::size_t cell = 0; const double value : part(whole, cells, cells.padded()))
+            replace(one.stale()[vector][cell++], value, one.parity());
+        }
       }
       for (Blurring& one : all) one.sweep();
     }

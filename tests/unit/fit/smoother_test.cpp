@@ -6,7 +6,9 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/planted.hpp"
 #include "fit/objective.hpp"
+#include "halo/unsound.hpp"
 #include "rig.hpp"
 
 namespace adhex::fit {
@@ -42,6 +44,21 @@ TEST(Blur, IsItsOwnTransposeAndKnowsNoBlocks) {
     const Values y = noise(grid, seed + 200);
     ASSERT_EQ(blurred(cut, width, x), blurred(whole, width, x));
     ASSERT_NEAR(dot(blurred(cut, width, x), y), dot(x, blurred(cut, width, y)), 1e-11);
+  }
+}
+
+TEST(Blur, FindsAFlipInEachVectorThatRestsBetweenItsRounds) {
+  const Grid grid{{12, 10, 1}, {1, 1, 1}};
+  const Cells cells(grid, grid.box(), 1, {});
+  const auto blur = [&] {
+    Blurring blurring({3}, cells, noise(grid, 1));
+    while (!blurring.stale().empty()) blurring.sweep();
+    return blurring.result();
+  };
+  EXPECT_NO_THROW(blur());
+  for (int place = 0; place < 30; ++place) {
+    const PlantBug plant("flip-in-a-blur", place);
+    EXPECT_THROW(blur(), halo::Corrupted) << place;
   }
 }
 
