@@ -137,10 +137,6 @@ std::filesystem::path array_file_of(const std::filesystem::path& path) {
   return folder / find_reader(split_options(rest).name).second.path;
 }
 
-bool is_missing_time(double time) {
-  return !std::isfinite(time) || time == -10000 || time == -9999;
-}
-
 std::string pick_member(const ArraySource& source, const std::vector<std::string>& names) {
   if (names.empty()) bad_input("it holds no array");
   const std::string& wanted = source.member.empty() ? names.front() : source.member;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -162,7 +163,9 @@ ArrayPtr open_array(const std::filesystem::path& path,
 std::filesystem::path array_file_of(const std::filesystem::path& path);
 
 /// NaN, the infinities, and the numbers that mapping systems write for "no time".
-bool is_missing_time(double time);
+inline bool is_missing_time(double time) {
+  return !std::isfinite(time) || time == -10000 || time == -9999;
+}
 
 /// "(4, 5, 6)"
 std::string to_string(const Shape& shape);

@@ -84,6 +84,10 @@ bool lie_together(const std::vector<RecordedPoint>& points, const fit::PointTree
 
 std::vector<RecordedPoint> believed_points(const Evidence& evidence) {
   std::vector<RecordedPoint> points = evidence.points;
+  const auto is_doubted = [&](const RecordedPoint& point) {
+    return !point.screened || (point.set_aside && !evidence.has_pattern);
+  };
+  if (std::ranges::none_of(points, is_doubted)) return points;
   const std::vector<Point> places = places_of(points);
   const fit::PointTree tree(places);
   for (std::uint32_t i = 0; i < points.size(); ++i) {

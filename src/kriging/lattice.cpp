@@ -48,19 +48,22 @@ Lattice::Lattice(const Grid& grid, const Index& stride, std::vector<Node> nodes)
       by_time_(nodes_.size()) {
   for (int node = 0; node < size(); ++node)
     numbers_[boxes_.index(box_of(nodes_[node].cell, stride))] = node;
+  neighbours_.reserve(nodes_.size());
+  for (const Node& node : nodes_) {
+    const Index box = box_of(node.cell, stride);
+    const auto at = [&](const Index& step) { return node_in(box + step); };
+    neighbours_.push_back({at({-1, 0, 0}), at({1, 0, 0}), at({0, -1, 0}), at({0, 1, 0}),
+                           at({0, 0, -1}), at({0, 0, 1})});
+  }
   extend_front();
-  std::iota(by_time_.begin(), by_time_.end(), 0);
-  std::ranges::stable_sort(by_time_, {}, [&](int node) { return nodes_[node].time; });
+  std::vector<std::pair<double, int>> times;
+  for (int node = 0; node < size(); ++node) times.emplace_back(nodes_[node].time, node);
+  std::ranges::sort(times);
+  std::ranges::transform(times, by_time_.begin(), &std::pair<double, int>::second);
 }
 
 int Lattice::node_in(const Index& box) const {
   return boxes_.contains(box) ? numbers_[boxes_.index(box)] : -1;
-}
-
-int Lattice::neighbour(int node, int axis, int side) const {
-  Index box = box_of(nodes_[node].cell, stride_);
-  box[axis] += side;
-  return node_in(box);
 }
 
 double Lattice::gap(int node, int other) const {

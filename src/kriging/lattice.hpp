@@ -83,7 +83,9 @@ class Lattice {
 
   /// -1 if there is none.
   int node_in(const Index& box) const;
-  int neighbour(int node, int axis, int side) const;
+  int neighbour(int node, int axis, int side) const {
+    return neighbours_[node][2 * axis + (side + 1) / 2];
+  }
   /// The neighbour on this axis from which the front comes, or -1.
   int upwind(int node, int axis) const;
   double gap(int node, int other) const;
@@ -94,6 +96,7 @@ class Lattice {
   Box boxes_;
   std::vector<Node> nodes_;
   std::vector<int> numbers_;  ///< For each box.
+  std::vector<std::array<int, 6>> neighbours_;
   std::vector<int> by_time_;
 };
 

@@ -27,13 +27,34 @@ void for_each_address(const ArrayView& view, const std::function<void(const char
 
 }  // namespace
 
-void for_each_stored(const ArrayView& view, const std::function<void(double)>& visit) {
+void for_each_batch(const ArrayView& view, const std::function<void(std::span<double>)>& visit) {
+  constexpr std::int64_t batch = 4096;
+  constexpr int batches_between_trims = 1024;
   const Dtype dtype(view.dtype);
-  for_each_address(view, [&](const char* at) {
-    double stored = 0;
-    dtype.read(at, 0, 1, &stored, 1);
-    visit(stored);
+  ArrayView rows = view;
+  const std::int64_t length = view.shape.empty() ? 1 : view.shape.back();
+  const std::int64_t stride = view.shape.empty() ? 0 : view.strides.back();
+  if (!rows.shape.empty()) rows.shape.pop_back();
+  std::vector<double> values(batch);
+  std::int64_t count = 0;
+  std::int64_t batches = 0;
+  for_each_address(rows, [&](const char* row) {
+    for (std::int64_t done = 0; done < length;) {
+      const std::int64_t more = std::min(length - done, batch - count);
+      dtype.read(row + done * stride, stride, more, &values[count], 1);
+      done += more;
+      count = (count + more) % batch;
+      if (count > 0) continue;
+      visit(values);
+      if (++batches % batches_between_trims == 0) trim_mappings();
+    }
   });
+  visit(std::span(values).first(count));
+}
+
+void for_each_stored(const ArrayView& view, const std::function<void(double)>& visit) {
+  for_each_batch(
+      view, [&](std::span<double> values) { std::ranges::for_each(values, std::cref(visit)); });
 }
 
 std::vector<double> all_values(const Array& array) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "formats/array.hpp"
@@ -10,6 +11,9 @@ namespace adhex::formats {
 
 /// In C order, and before Array::convert.
 void for_each_stored(const ArrayView& view, const std::function<void(double)>& visit);
+
+/// The same, some thousands at a time. `visit` may change its copy.
+void for_each_batch(const ArrayView& view, const std::function<void(std::span<double>)>& visit);
 
 /// In C order.
 std::vector<double> all_values(const Array& array);

@@ -101,13 +101,8 @@ void Field::take_image(const ArrayPtr& array, const Affine& affine) {
 }
 
 void Field::sample(const CellRun& run, double* out) const {
-  for (int z = 0; z < run.count; ++z, out += components_) {
-    if (!image_) {
-      std::fill_n(out, components_, number_);
-    } else if (!image_->read(grid_.position(run.first + Index{0, 0, z}), out)) {
-      std::fill_n(out, components_, NAN);
-    }
-  }
+  if (image_) return image_->read(grid_, run, components_, out);
+  std::fill_n(out, static_cast<std::size_t>(run.count) * components_, number_);
 }
 
 Values Field::read(const Box& box) const {

@@ -13,11 +13,12 @@ constexpr double voxel_slack = 1e-6;
 /// an affine in single precision.
 constexpr double layer_slack = 1e-3;
 
+double applied(const Affine::value_type& row, const Point& p) {
+  return row[0] * p[0] + row[1] * p[1] + row[2] * p[2] + row[3];
+}
+
 Point transformed(const Affine& m, const Point& p) {
-  const auto row = [&](int i) {
-    return m[i][0] * p[0] + m[i][1] * p[1] + m[i][2] * p[2] + m[i][3];
-  };
-  return {row(0), row(1), row(2)};
+  return {applied(m[0], p), applied(m[1], p), applied(m[2], p)};
 }
 
 double cofactor(const Affine& m, int row, int column) {
@@ -118,18 +119,49 @@ Box ImageFrame::near(const Point& position, double reach) const {
   return box;
 }
 
+inline int Image::index_at(int axis, double place) const {
+  const double from_face = place + 0.5;
+  const double slack = frame_.slack()[axis];
+  const int count = volume_.box().hi[axis];
+  if (!(from_face >= -std::abs(slack) && from_face < count + std::abs(slack))) return -1;
+  return std::clamp(static_cast<int>(from_face + slack), 0, count - 1);
+}
+
 std::optional<Index> Image::voxel_at(const Point& position) const {
   const Point place = frame_.voxel(position);
-  Index voxel;
-  for (int i = 0; i < 3; ++i) {
-    const double from_face = place[i] + 0.5;
-    const double slack = frame_.slack()[i];
-    const int count = volume_.box().hi[i];
-    if (!(from_face >= -std::abs(slack) && from_face < count + std::abs(slack)))
-      return std::nullopt;
-    voxel[i] = std::clamp(static_cast<int>(from_face + slack), 0, count - 1);
+  const Index voxel{index_at(0, place[0]), index_at(1, place[1]), index_at(2, place[2])};
+  return std::ranges::min(voxel) < 0 ? std::nullopt : std::optional(voxel);
+}
+
+void Image::read(const Grid& grid, const CellRun& run, int components, double* out) const {
+  const Affine& to_voxel = frame_.to_voxel();
+  const Point first = grid.position(run.first);
+  const auto voxel_index = [&](int axis, double z) {
+    return index_at(axis, applied(to_voxel[axis], {first[0], first[1], z}));
+  };
+  // An image that is not tilted has two indices that stay as they are.
+  const std::array moves{to_voxel[0][2] != 0, to_voxel[1][2] != 0, to_voxel[2][2] != 0};
+  const bool wraps = grid.wraps(2);
+  Index voxel{voxel_index(0, first[2]), voxel_index(1, first[2]), voxel_index(2, first[2])};
+  for (int i = 0; i < run.count; ++i, out += components) {
+    const double z = wraps ? grid.position(run.first + Index{0, 0, i})[2]
+                           : grid.origin[2] + (run.first[2] + i) * grid.spacing[2];
+    bool is_new = i == 0;
+#pragma GCC unroll 3
+    for (int axis = 0; axis < 3; ++axis) {
+      if (!moves[axis]) continue;
+      const int index = voxel_index(axis, z);
+      is_new |= index != voxel[axis];
+      voxel[axis] = index;
+    }
+    if (!is_new) {
+      for (int c = 0; c < components; ++c) out[c] = out[c - components];
+    } else if (voxel[0] < 0 || voxel[1] < 0 || voxel[2] < 0) {
+      std::fill_n(out, components, NAN);
+    } else {
+      volume_.read(voxel, out);
+    }
   }
-  return voxel;
 }
 
 bool Image::read(const Point& position, double* out) const {

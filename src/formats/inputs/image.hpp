@@ -17,6 +17,7 @@ class ImageFrame {
 
   Point position(const Point& voxel) const;
   Point voxel(const Point& position) const;
+  const Affine& to_voxel() const { return to_voxel_; }
   /// The lengths of a voxel's edges, each filed under the world's axis that it is nearest to.
   Point spacing() const;
   /// The grid of this spacing whose cells tile the image's bounding box. At the image's own
@@ -49,6 +50,9 @@ class Image {
   /// False, with `out` untouched, for a point outside the image.
   bool read(const Point& position, double* out) const;
 
+  /// The same for each cell of a run, with NaN for those outside the image.
+  void read(const Grid& grid, const CellRun& run, int components, double* out) const;
+
   /// Of the voxel that read() takes.
   std::optional<Point> centre_of_voxel_at(const Point& position) const;
 
@@ -57,6 +61,8 @@ class Image {
                                      bool (*usable)(const double*), Point& out) const;
 
  private:
+  /// The index along `axis` of the voxel that holds a place in voxels, or -1.
+  int index_at(int axis, double place) const;
   std::optional<Index> voxel_at(const Point& position) const;
 
   Volume volume_;

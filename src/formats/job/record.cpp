@@ -31,7 +31,7 @@ namespace fs = std::filesystem;
 class RunningChecksum {
  public:
   RunningChecksum() { XXH3_128bits_reset(state_.get()); }
-  void add(const char* bytes, std::int64_t size) { XXH3_128bits_update(state_.get(), bytes, size); }
+  void add(const void* bytes, std::int64_t size) { XXH3_128bits_update(state_.get(), bytes, size); }
   Hash result() const {
     const XXH128_hash_t hash = XXH3_128bits_digest(state_.get());
     return {hash.high64, hash.low64};
@@ -97,14 +97,18 @@ Names without_units(Names names) {
 void add_recorded_values(const Array& array, RunningChecksum& sum) {
   // Beyond this, single precision would blur what tells two recordings apart.
   constexpr double largest_single = 1e4;
-  const auto add = [&](double value) {
-    if (std::abs(value) < largest_single) value = static_cast<float>(value);
-    if (is_missing_time(value)) value = INFINITY;
-    const auto bytes = std::bit_cast<std::array<char, sizeof value>>(value);
-    sum.add(bytes.data(), bytes.size());
+  const auto add_all = [&](std::span<double> values) {
+    for (double& value : values) {
+      if (std::abs(value) < largest_single) value = static_cast<float>(value);
+      if (is_missing_time(value)) value = INFINITY;
+    }
+    sum.add(values.data(), std::ssize(std::as_bytes(values)));
   };
-  for_each_stored(array.view,
-                  [&](double value) { add(array.convert ? array.convert(value) : value); });
+  const auto add = [&](double value) { add_all({&value, 1}); };
+  for_each_batch(array.view, [&](std::span<double> values) {
+    if (array.convert) std::ranges::transform(values, values.begin(), std::cref(array.convert));
+    add_all(values);
+  });
   Json words = without_units(array.headings);
   for (const auto* axes : {&array.description.axes, &array.description.scalars}) {
     for (const Axis& axis : *axes) {

@@ -36,6 +36,11 @@ struct RecordedTimes::Part {
   PacedSample some_paced;
 };
 
+RecordedTimes::Part RecordedTimes::new_part() {
+  const std::lock_guard lock(mutex_);
+  return {.some = some_.part(), .few = few_.part(), .some_paced = some_paced_.part()};
+}
+
 void RecordedTimes::add(Part& part) {
   fitted_.add(part.fitted);
   held_out_.add(part.held_out);
@@ -63,17 +68,22 @@ void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weight
   Values times = map.read(cells, cells.owned());
   Values weight = weights ? weights->read(cells, cells.owned()) : Values();
   Values pixels = pixelated ? pixels_of(*map.resampled(), cells) : Values();
-  Part part;
+  Part part = new_part();
+  const bool counts_points = beat_.recording && !samples_;
+  if (counts_points && !beat_.centred()) {
+    part.places.reserve(times.size());
+    part.points.reserve(times.size());
+  }
+  const Box whole = cells.grid().box();
   cells.for_each(cells.owned(), [&](Index cell, std::size_t i) {
-    const auto pixel =
-        pixelated ? static_cast<std::uint64_t>(pixels[i]) : cells.grid().box().index(cell);
+    const std::uint64_t index = whole.index(cell);
+    const auto pixel = pixelated ? static_cast<std::uint64_t>(pixels[i]) : index;
     const auto timed = [&] {
       return TimedPoint{cells.grid().position(cell), times[i], weights ? weight[i] : 1};
     };
     if (!is_missing_time(times[i]) && paced.has(cell)) {
       const bool counts = !weights || (std::isfinite(weight[i]) && weight[i] > least_weight_);
-      if (counts && !is_held_out(beat_, cells.grid(), pixel))
-        part.some_paced.add(cells.grid().box().index(cell), timed);
+      if (counts && !is_held_out(beat_, cells.grid(), pixel)) part.some_paced.add(index, timed);
       part.paced.add(std::exchange(times[i], NAN));
     }
     if (is_missing_time(times[i])) {
@@ -84,13 +94,13 @@ void RecordedTimes::cut_map(const Field& map, const std::optional<Field>& weight
     if (weights) check_weight(*weights, cells, weight, i);
     if (weights && weight[i] < least_weight_) weight[i] = 0;
     if (beat_.centred() || (weights && weight[i] == 0)) return;
-    const bool held_out = is_held_out(beat_, cells.grid(), pixel);
+    const bool held_out = beat_.held_out > 0 && is_held_out(beat_, cells.grid(), pixel);
     (held_out ? part.held_out : part.fitted).add(times[i]);
-    if (beat_.recording && !held_out) part.places.push_back(cells.grid().position(cell));
-    if (beat_.recording) part.points.push_back(pixel);
+    if (counts_points && !held_out) part.places.push_back(cells.grid().position(cell));
+    if (counts_points) part.points.push_back(pixel);
     if (held_out) return;
-    part.few.add(cells.grid().box().index(cell), [&] { return times[i]; });
-    if (samples_) part.some.add(cells.grid().box().index(cell), timed);
+    part.few.add(index, [&] { return times[i]; });
+    if (samples_) part.some.add(index, timed);
   });
   beat_.centred() ? cut_centres(centres_of(map, weights, mask, cells), paced, block) : add(part);
   block.emit(model::observed_name(number_), Bytes::adopt(std::move(times)));

@@ -14,7 +14,7 @@ namespace adhex::setup {
 
 class RecordedTimes {
  public:
-  /// `beat` must outlive it. Unless it `samples`, some() is empty.
+  /// `beat` must outlive it. If it `samples`, it gives some(), and otherwise points() and apart().
   RecordedTimes(const model::Beat& beat, int number, bool samples)
       : beat_(beat), number_(number), samples_(samples) {}
 
@@ -52,6 +52,7 @@ class RecordedTimes {
   using FewTimes = Sketch<double, 255>;
   using PacedSample = Sketch<TimedPoint, 48>;
   struct Part;
+  Part new_part();
   void add(Part& part);
   /// Returns whether it is kept.
   bool count(const model::Electrode& electrode, std::uint64_t point, bool held_out,

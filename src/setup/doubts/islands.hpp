@@ -33,11 +33,14 @@ class Islands {
   Islands within(const Box& window) const;
 
  private:
-  /// The first run that holds `cell` or comes after it.
-  std::size_t find(Index cell) const;
-  /// Calls visit(place) for each run that overlaps `run`.
-  void for_each_overlap(const CellRun& run, const auto& visit) const;
-  void for_each_neighbour(const CellRun& run, const auto& visit) const;
+  /// The first run that holds `cell` or comes after it. It is quick if that is a little after
+  /// `hint`.
+  std::size_t find(Index cell, std::size_t hint) const;
+  /// Calls visit(place) for each run that overlaps `run`, and moves `hint` to the first.
+  void for_each_overlap(const CellRun& run, std::size_t& hint, const auto& visit) const;
+  /// There is a hint for each row around.
+  void for_each_neighbour(const CellRun& run, std::array<std::size_t, 9>& hints,
+                          const auto& visit) const;
 
   Grid grid_;
   std::vector<CellRun> runs_;

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "fit/fibre.hpp"
+#include "formats/parallel.hpp"
 #include "setup/cutters/distances.hpp"
 
 namespace adhex::setup {
@@ -88,6 +89,10 @@ class Cones {
   Cone best(const Point& lo, const Point& hi) const {
     constexpr int lattices = 6;
     constexpr int half_side = 6;
+    constexpr Box places{{-half_side, -half_side, 0}, {half_side + 1, half_side + 1, 1}};
+    constexpr int points_for_a_thread = 32;
+    const int threads = std::clamp(static_cast<int>(points_.size()) / points_for_a_thread, 1,
+                                   formats::threads_for(0));
     Cone found;
     Point step{};
     for (int axis = 0; axis < 3; ++axis) {
@@ -96,15 +101,19 @@ class Cones {
     }
     for (int lattice = 0; lattice < lattices; ++lattice) {
       const Point middle = found.tip;
-      Box{{-half_side, -half_side, 0}, {half_side + 1, half_side + 1, 1}}.for_each([&](Index at) {
+      std::vector<Cone> cones(places.size());
+      parallel_for(cones.size(), threads, [&](std::size_t number) {
+        const Index at = places.cell(number);
         Point tip = middle;
         for (int i = 0; i < 2; ++i) {
           const int axis = axes_[i];
           tip[axis] = std::clamp(tip[axis] + at[i] * step[axis], lo[axis], hi[axis]);
         }
-        const Cone cone = fitted(tip);
-        if (cone.slowness > 0 && cone.squares < found.squares) found = cone;
+        cones[number] = fitted(tip);
       });
+      for (const Cone& cone : cones) {
+        if (cone.slowness > 0 && cone.squares < found.squares) found = cone;
+      }
       for (double& part : step) part /= 3;
     }
     return found;

@@ -29,9 +29,9 @@ Index TissueValues::extent() const {
     if (bits.empty()) return;
     const Cells cells = block_cells(problem_, id, bits);
     std::array<Spread, 3> places;
-    cells.owned().for_each([&](Index cell) {
-      if (!cells.simulated(cell)) return;
-      for (int axis = 0; axis < 3; ++axis) places[axis].add(cell[axis]);
+    cells.for_each_run(cells.owned(), [&](const CellRun& run) {
+      for (int axis = 0; axis < 3; ++axis) places[axis].add(run.first[axis]);
+      places[2].add(run.first[2] + run.count - 1);
     });
     for (int axis = 0; axis < 3; ++axis) all[axis].add(places[axis]);
   });
