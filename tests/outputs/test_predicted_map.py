@@ -143,6 +143,18 @@ def test_the_command_and_python_give_the_same_bits(local, scarred, tmp_path, mon
     assert (tmp_path / "images/predicted_0_high.nii").exists()
 
 
+def test_a_fit_holds_only_the_arrays_that_are_asked_for(local, scarred):
+    """An end of the predicted map's intervals is made of the fitted tissue and its times."""
+    future = local.submit(fit_to(scarred, iterations=1, held_out=0.2))
+    whole = future.result()
+    assert {"velocity_l", "trust", "held_out_0", *NAMES} < whole.arrays.keys()
+    for name, values in whole.arrays.items():
+        part = future.result(arrays=[name])
+        np.testing.assert_array_equal(part[name], values)
+        sources = {"sigma_l", "sigma_t", "activation_0"} if name in NAMES else set()
+        assert set(part.info["outputs"]) == {name} | sources
+
+
 @pytest.mark.parametrize("case", ["one time", "one place", "one line", "uneven weights"])
 def test_points_that_show_little_still_give_a_map(local, scarred, case):
     rows = electrodes(scarred[..., :1] + np.where(PLACES[..., 1] > 6, 0, np.nan), 12, 4)
