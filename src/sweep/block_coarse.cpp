@@ -201,6 +201,7 @@ Routine Block::run(const Restrict& op) {
   co_await restrict(ones, volumes);
   co_await restrict(get(op.name), sums);
   give_guest(op.name, zipped(std::move(sums), volumes, std::divides()));
+  if (!op.volumes.empty()) give_guest(op.volumes, std::move(volumes));
 }
 
 /// The pull on each owned cell's time, at this offset. A cell that no front reached has none.

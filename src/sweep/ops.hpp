@@ -248,7 +248,8 @@ struct Anchor {
 /// Averages a register round each coarse cell, into one of the same name there.
 struct Restrict {
   std::string name;
-  ADHEX_FIELDS(name)
+  std::string volumes;  ///< Unless it is empty, it gets how many cells each mean stands for.
+  ADHEX_FIELDS(name, volumes)
 };
 
 /// Writes each cell's share of the weight of a beat's fitted points of one kind, if it has a time.

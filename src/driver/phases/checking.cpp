@@ -40,6 +40,7 @@ class Checking : public FitPhase {
 
   /// Up to the first check that had anything to do.
   Routine run() override {
+    co_await make_grid_for_blurs(fitted_);
     fitted_.bring_back();
     take_checked_trust(fit_, saved_.next);
     const auto is_left = [&] { return saved_.next != FitCheck::none_left; };

@@ -5,7 +5,7 @@
 // start. It may leave nothing else for the next, since a new epoch may run that.
 #pragma once
 
-#include "driver/phases/fitted.hpp"
+#include "driver/phases/blurs.hpp"
 
 namespace adhex::driver {
 
@@ -42,7 +42,6 @@ void add_unplacing(const fit::Settings& settings, const std::vector<fit::Unknown
 
 /// mm. A front's slowness as it comes to a wall is its mean over about this.
 inline constexpr double approach_width = 1;
-void add_blur(const std::string& name, double width, Ops& ops);
 
 /// ms. Residuals with a pattern, as in a fit that was cut short, add up like fewer and larger ones.
 double noise_of_sums(const BeatOutcome& beat);

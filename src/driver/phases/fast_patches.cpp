@@ -30,10 +30,10 @@ const std::string fast_name = "fast.patch";
 const std::string ratio_name = "fast.ratio";
 
 /// Keeps the marked cells whose logarithm exceeds its background's by so much, and counts them.
-Ops keeping_contrast(double excess) {
+Ops keeping_contrast(const Fitted& fitted, double excess) {
   const std::string around = "fast.around";
   Ops ops{sweep::Copy{ratio_name, around}};
-  add_blur(around, background, ops);
+  add_blur(fitted, around, background, ops);
   ops.insert(ops.end(),
              {Combine{around, {{1, ratio_name}, {-1, around}}, -excess}, Map{Map::positive, around},
               Pair{fast_name, Pair::product, fast_name, around}, fit::Drop{{around}},
@@ -59,7 +59,7 @@ Routine doubt_fast_patches(const Fitted& fitted) {
     ++fields;
   }
   if (fields == 0) co_return;
-  add_blur(fast_name, fast_width, ops);
+  add_blur(fitted, fast_name, fast_width, ops);
   ops.emplace_back(fit::SumRegions{fast_name});
   Values sums;
   co_await fitted.fit.add_up(std::move(ops), sums);
@@ -71,12 +71,12 @@ Routine doubt_fast_patches(const Fitted& fitted) {
   co_await fitted.fit.add_up(std::move(ops), sums);
   double in_patches = 0;
   if (sums[0] > 0 && sums[0] <= most_fast_share * cells) {
-    co_await fitted.fit.add_up(keeping_contrast(excess), sums);
+    co_await fitted.fit.add_up(keeping_contrast(fitted, excess), sums);
     in_patches = sums[0];
   }
   ops = {fit::Drop{{ratio_name}}};
   if (in_patches > 0) {
-    add_blur(fast_name, surroundings, ops);
+    add_blur(fitted, fast_name, surroundings, ops);
     ops.insert(ops.end(),
                {Combine{fast_name, {{1, fast_name}}, -least_near_share},
                 Map{Map::positive, fast_name}, Combine{fast_name, {{-0.5, fast_name}}, 1}});

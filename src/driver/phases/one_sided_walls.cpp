@@ -91,21 +91,21 @@ Routine measure_wall(const Fitted& fitted, fit::Phase phase, double& width) {
 }
 
 /// Writes a positive value where the points around lie on one side.
-void add_lopsided_cells(const Grid& grid, double width, Ops& ops) {
+void add_lopsided_cells(const Fitted& fitted, double width, Ops& ops) {
   ops.insert(ops.end(),
              {Combine{lopsided_name}, Pair{length_name, Pair::quotient, points_name, length_name}});
   for (int axis = 0; axis < 3; ++axis) {
-    add_outward(grid, axis, ops);
+    add_outward(fitted.problem.grid, axis, ops);
     ops.emplace_back(Pair{part_name, Pair::product, part_name, length_name});
-    add_blur(part_name, width, ops);
+    add_blur(fitted, part_name, width, ops);
     add_square_to(lopsided_name, ops);
   }
-  add_blur(points_name, width, ops);
+  add_blur(fitted, points_name, width, ops);
   ops.insert(ops.end(),
              {Map{Map::root, lopsided_name},
               Combine{lopsided_name, {{1, lopsided_name}, {-most_lopsided, points_name}}}});
   // Each surface still leans its own way, but the middle of a wall between two does not.
-  add_blur(lopsided_name, width, ops);
+  add_blur(fitted, lopsided_name, width, ops);
 }
 
 void add_count_of_trusted(const std::string& trust, Ops& ops) {
@@ -132,7 +132,7 @@ Routine doubt_one_sided_walls(const Fitted& fitted) {
     };
     if (width > 0) {
       count_trusted();
-      add_lopsided_cells(grid, width, ops);
+      add_lopsided_cells(fitted, width, ops);
       add_unplacing(fitted.settings, shown, lopsided_name, ops);
       count_trusted();
     }

@@ -11,8 +11,6 @@
 #include "driver/phases/fit_phase.hpp"
 #include "fit/judgement.hpp"
 #include "fit/objective.hpp"
-#include "fit/smoother.hpp"
-#include "fit/sweeps.hpp"
 #include "model/parameter_names.hpp"
 
 namespace adhex::driver {
@@ -87,7 +85,7 @@ Routine measure_slowing(const Fitted& fitted, double& share) {
       ops.insert(ops.end(),
                  {fit::Copy{unknown.targets.front(), sharp_name},
                   fit::Map{fit::Map::log_size, sharp_name}, fit::Copy{sharp_name, lead_name}});
-      add_blur(lead_name, slowing.width, ops);
+      add_blur(fitted, lead_name, slowing.width, ops);
       ops.insert(ops.end(), {fit::Combine{sharp_name, {{sign, lead_name}, {-sign, sharp_name}}},
                              fit::Pair{sharp_name, fit::Pair::product, sharp_name, leads_name},
                              fit::SumRegions{leads_name}, fit::SumRegions{sharp_name}});
@@ -100,7 +98,7 @@ Routine measure_slowing(const Fitted& fitted, double& share) {
 
 Routine distrust_near_leads(const Fitted& fitted) {
   Ops ops{fit::Copy{leads_name, lead_name}};
-  add_blur(lead_name, doubted_width, ops);
+  add_blur(fitted, lead_name, doubted_width, ops);
   ops.insert(ops.end(), {fit::SumRegions{leads_name}, fit::SumRegions{leads_name, 0, lead_name}});
   Values sums;
   co_await fitted.fit.add_up(std::exchange(ops, {}), sums);
@@ -113,12 +111,14 @@ Routine distrust_near_leads(const Fitted& fitted) {
 
 /// Adds the slowness towards the walls across one axis. On a staircase of cells that lies along the
 /// front's way, the steps cancel.
-void add_slowness_along(const Grid& grid, int beat, int axis, const std::string& into, Ops& ops) {
+void add_slowness_along(const Fitted& fitted, int beat, int axis, const std::string& into,
+                        Ops& ops) {
+  const Grid& grid = fitted.problem.grid;
   if (grid.thin(axis)) return;
   const std::string slowness = into + ".slowness";
   const std::string before = into + ".before";  // In the cells that are not at the wall.
   ops.emplace_back(fit::TakeSlopes{model::activation_name(beat), axis, slowness});
-  add_blur(slowness, approach_width, ops);
+  add_blur(fitted, slowness, approach_width, ops);
   for (const int side : {-1, 1}) {
     ops.insert(ops.end(), {fit::Combine{before, {}, 1}, sweep::Look{before, before, axis, side},
                            fit::Pair{before, fit::Pair::product, before, slowness},
@@ -141,6 +141,7 @@ class DoubtingWalls : public FitPhase {
   }
 
   Routine run() override {
+    co_await make_grid_for_blurs(fitted_);
     Ops& ops = fit_.ops;
     fitted_.bring_back();
     for (const std::string& name : {lead_name, leads_name}) {
@@ -153,7 +154,7 @@ class DoubtingWalls : public FitPhase {
     if (saved_.steps == last_step()) co_return co_await conclude();
     const Recording& of = timed_.at(saved_.steps / steps_of_beat);
     if (const int axis = saved_.steps % steps_of_beat; axis < 3) {
-      add_slowness_along(fit_.problem.grid, of.beat, axis, lead_name, ops);
+      add_slowness_along(fitted_, of.beat, axis, lead_name, ops);
       co_await fit_.settle(Ops());
     } else {
       co_await regress(of);
@@ -194,7 +195,7 @@ Routine DoubtingWalls::regress(Recording of) {
   turn_slowness_to_lead(lead_width, lead_name, ops);
   ops.insert(ops.end(), {fit::Combine{leads_name, {{1, leads_name}, {1, lead_name}}},
                          fit::Copy{lead_name, sharp_name}});
-  add_blur(sharp_name, approach_width, ops);
+  add_blur(fitted_, sharp_name, approach_width, ops);
   sweep::Weigh weigh = fitted_.weighing(of, weighed_name);
   ops.insert(ops.end(),
              {fit::Combine{sharp_name, {{1, lead_name}, {-1, sharp_name}}}, weigh,
@@ -232,11 +233,6 @@ Routine DoubtingWalls::conclude() {
 }
 
 }  // namespace
-
-void add_blur(const std::string& name, double width, Ops& ops) {
-  ops.insert(ops.end(), {fit::Copy{name, fit::solution_name}, fit::Blur{width},
-                         fit::Copy{fit::solution_name, name}, fit::drop_smoother()});
-}
 
 double noise_of_sums(const BeatOutcome& beat) {
   constexpr double of_sound_fits = 0.12;
