@@ -29,6 +29,7 @@ constexpr Duration forgetting = 10min;
 void MovePolicy::follow(Duration now, Epoch epoch, const Standing& standing) {
   now_.time = now;
   advance(standing);
+  if (standing.position.phase == Phase::coarse) last_coarse_ = standing.position.evaluation;
   // Only now, since a new epoch has at first the standing of the last.
   const Epoch before = std::exchange(epoch_, epoch);
   if (before == epoch) return;
@@ -51,7 +52,7 @@ void MovePolicy::advance(const Standing& standing) {
   if (!next_evaluation)
     now_.progress += std::min(standing.fraction_done - furthest_, longest_stride / evaluations_);
   if (next_evaluation) {
-    fresh_ = began_.has_value();
+    fresh_ = began_.has_value() && last_coarse_ != position_.evaluation;
     evaluation_ = now_.time - began_.value_or(now_).time;
     began_ = now_;
   }

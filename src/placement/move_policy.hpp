@@ -37,7 +37,8 @@ class MovePolicy {
   /// Whether the last advises() had half of the evidence that it needs, for a move that would pay.
   bool is_nearly_sure() const { return evidence_ && evidence_->nearly_enough; }
 
-  /// True once for each evaluation that follows a whole one in the same epoch.
+  /// True once for each evaluation that follows a whole one in the same epoch. A coarse pass does
+  /// not count: its front is where the first run's was, and the fit has few runs left.
   bool has_begun_an_evaluation() { return std::exchange(fresh_, false); }
   /// For a gain that rests on that whole evaluation, and so needs no more evidence.
   bool advises_between_evaluations(const MoveEstimate& estimate);
@@ -77,6 +78,7 @@ class MovePolicy {
   std::optional<Moment> began_;  ///< The present evaluation, if it did in this epoch.
   Duration evaluation_{};        ///< How long the last one took.
   bool fresh_ = false;
+  std::optional<int> last_coarse_;  ///< The last evaluation that had a coarse phase.
   std::optional<Evidence> evidence_;
   std::optional<Move> last_move_;
   std::map<Phase, double> costs_;  ///< In seconds, of the last move in each phase.

@@ -87,5 +87,24 @@ TEST_F(APrudentJob, StaysIfWhatIsLeftWouldNotPayThreeTimes) {
   EXPECT_EQ(seconds_to_move(1s), 3600);
 }
 
+TEST(MovePolicy, PlacesAFitAnewAfterItsFirstRunAndItsExactGradientsButNotAfterACoarsePass) {
+  MovePolicy policy(50);
+  Duration now{};
+  Standing standing;
+  const auto rearranges_after = [&](std::initializer_list<Phase> phases) {
+    for (const Phase phase : phases) {
+      standing.position.phase = phase;
+      standing.fraction_done += 0.001;
+      policy.follow(now += 10s, 1, standing);
+    }
+    standing.position = {standing.position.evaluation + 1};
+    policy.follow(now += 1s, 1, standing);
+    return policy.has_begun_an_evaluation();
+  };
+  EXPECT_TRUE(rearranges_after({Phase::forward}));
+  EXPECT_FALSE(rearranges_after({Phase::coarse, Phase::forward}));
+  EXPECT_TRUE(rearranges_after({Phase::forward, Phase::reverse}));
+}
+
 }  // namespace
 }  // namespace adhex::placement
