@@ -10,25 +10,25 @@
 namespace adhex::fit {
 namespace {
 
-double mapped(Map::Function function, double value) {
-  const double part = std::max(value, 0.0);
+/// Calls visit(the function), so that a loop over the cells need not choose it for each.
+void with_function(Map::Function function, const auto& visit) {
   switch (function) {
     case Map::square:
-      return value * value;
+      return visit([](double value) { return value * value; });
     case Map::root:
-      return std::sqrt(part);
+      return visit([](double value) { return std::sqrt(std::max(value, 0.0)); });
     case Map::log_size:
-      return model::log(std::max(std::abs(value), 1e-6));
+      return visit([](double value) { return model::log(std::max(std::abs(value), 1e-6)); });
     case Map::saturation:
-      return 1 - 1 / (1 + part);
+      return visit([](double value) { return 1 - 1 / (1 + std::max(value, 0.0)); });
     case Map::positive:
-      return value > 0 ? 1 : 0;
+      return visit([](double value) { return static_cast<double>(static_cast<int>(value > 0)); });
     case Map::known:
-      return std::isnan(value) ? 0 : 1;
+      return visit([](double value) { return std::isnan(value) ? 0.0 : 1.0; });
     case Map::share:
       break;
   }
-  return std::min(part, 1.0);
+  visit([](double value) { return std::min(std::max(value, 0.0), 1.0); });
 }
 
 class CellBlock {
@@ -36,26 +36,32 @@ class CellBlock {
   CellBlock(const Cells& cells, Registers& registers) : cells_(cells), registers_(registers) {}
 
   void operator()(const Combine& op) {
-    Values sums(cells_.owned_count(), op.constant);
-    for (const auto& [factor, name] : op.multiples) {
-      const Values& values = read(name);
-      for (std::size_t i = 0; i < sums.size(); ++i) sums[i] += factor * values[i];
-    }
-    registers_[op.into] = std::move(sums);
+    std::vector<std::pair<double, const double*>> terms;
+    for (const auto& [factor, name] : op.multiples) terms.emplace_back(factor, read(name).data());
+    write(op.into, [&terms, constant = op.constant](std::size_t i) {
+      double sum = constant;
+      for (const auto& [factor, values] : terms) sum += factor * values[i];
+      return sum;
+    });
   }
 
   void operator()(const Pair& op) {
     const Values& left = read(op.left);
     const Values& right = read(op.right);
-    write(op.into, [&](std::size_t i) {
-      if (op.function == Pair::quotient) return left[i] / right[i];
-      return op.function == Pair::product ? left[i] * right[i] : std::min(left[i], right[i]);
-    });
+    if (op.function == Pair::quotient) {
+      write(op.into, [&](std::size_t i) { return left[i] / right[i]; });
+    } else if (op.function == Pair::product) {
+      write(op.into, [&](std::size_t i) { return left[i] * right[i]; });
+    } else {
+      write(op.into, [&](std::size_t i) { return std::min(left[i], right[i]); });
+    }
   }
 
   void operator()(const Map& op) {
     const Values& values = read(op.name);
-    write(op.name, [&](std::size_t i) { return mapped(op.function, values[i]); });
+    with_function(op.function, [&](const auto& function) {
+      write(op.name, [&](std::size_t i) { return function(values[i]); });
+    });
   }
 
   void operator()(const Scatter& op) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
 #include "base/planted.hpp"
 
@@ -45,42 +46,60 @@ Transfer::Transfer(const Cells& fine, const Grid& coarse, const Index& stride)
   plant_flip_at("flip-in-a-coarse-place", &places_[0].front().fraction);
 }
 
-/// Calls visit(place in an owned vector, place in the frame, share) for each cell's eight corners.
+/// For each run of cells along z, calls visit(where it begins in an owned vector, its cells'
+/// places, its rows of the frame).
 template <class Visit>
-void Transfer::for_each_share(Visit visit) const {
+void Transfer::for_each_run(Visit visit) const {
   const std::size_t row = frame_.extent(2);
   const std::size_t plane = row * frame_.extent(1);
   const Grid& grid = fine_.grid();
-  const std::array<std::size_t, 3> next{grid.thin(0) ? 0 : plane, grid.thin(1) ? 0 : row,
-                                        grid.thin(2) ? 0U : 1U};
-  fine_.for_each(fine_.owned(), [&](Index cell, std::size_t i) {
-    const Index local = cell - fine_.owned().lo;
-    const std::array at{places_[0][local[0]], places_[1][local[1]], places_[2][local[2]]};
-    const std::size_t first = at[0].element * plane + at[1].element * row + at[2].element;
-    const auto share = [&](int axis, int up) {
-      return up == 1 ? at[axis].fraction : 1 - at[axis].fraction;
-    };
-#pragma GCC unroll 8
-    for (int corner = 0; corner < 8; ++corner) {
-      const Index up{corner / 4, corner / 2 % 2, corner % 2};
-      visit(i, first + up[0] * next[0] + up[1] * next[1] + up[2] * next[2],
-            share(0, up[0]) * share(1, up[1]) * share(2, up[2]));
-    }
+  const std::size_t next_x = grid.thin(0) ? 0 : plane;
+  const std::size_t next_y = grid.thin(1) ? 0 : row;
+  std::size_t first = 0;
+  fine_.for_each_run(fine_.owned(), [&](const CellRun& run) {
+    const Index local = run.first - fine_.owned().lo;
+    const auto [x, in_x] = places_[0][local[0]];
+    const auto [y, in_y] = places_[1][local[1]];
+    const std::size_t start = x * plane + y * row;
+    visit(first, std::span(places_[2]).subspan(local[2], run.count),
+          FrameRows{{{start, (1 - in_x) * (1 - in_y)},
+                     {start + next_y, (1 - in_x) * in_y},
+                     {start + next_x, in_x * (1 - in_y)},
+                     {start + next_x + next_y, in_x * in_y}}});
+    first += run.count;
   });
   tables_.check();
 }
 
 Values Transfer::prolong(const Values& framed) const {
+  const int next = fine_.grid().thin(2) ? 0 : 1;
   Values owned(fine_.owned_count());
-  for_each_share(
-      [&](std::size_t i, std::size_t j, double share) { owned[i] += share * framed[j]; });
+  Values line(frame_.extent(2));
+  for_each_run([&](std::size_t i, std::span<const Place> places, const FrameRows& rows) {
+    for (int z = places.front().element; z <= places.back().element + next; ++z) {
+      line[z] = 0;
+      for (const auto& [start, share] : rows) line[z] += share * framed[start + z];
+    }
+    for (const auto& [z, fraction] : places)
+      owned[i++] = (1 - fraction) * line[z] + fraction * line[z + next];
+  });
   return owned;
 }
 
 Values Transfer::restrict(const Values& owned) const {
+  const int next = fine_.grid().thin(2) ? 0 : 1;
   Values framed(frame_.size());
-  for_each_share(
-      [&](std::size_t i, std::size_t j, double share) { framed[j] += share * owned[i]; });
+  Values line(frame_.extent(2));
+  for_each_run([&](std::size_t i, std::span<const Place> places, const FrameRows& rows) {
+    for (const auto& [z, fraction] : places) {
+      line[z] += (1 - fraction) * owned[i];
+      line[z + next] += fraction * owned[i++];
+    }
+    for (int z = places.front().element; z <= places.back().element + next; ++z) {
+      for (const auto& [start, share] : rows) framed[start + z] += share * line[z];
+      line[z] = 0;
+    }
+  });
   return framed;
 }
 

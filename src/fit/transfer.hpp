@@ -36,8 +36,11 @@ class Transfer {
     double fraction;
   };
 
+  /// The four that surround a run of fine cells: where each begins, and its share.
+  using FrameRows = std::array<std::pair<std::size_t, double>, 4>;
+
   template <class Visit>
-  void for_each_share(Visit visit) const;
+  void for_each_run(Visit visit) const;
 
   const Cells& fine_;
   Box frame_;
