@@ -94,6 +94,7 @@ class Block {
   Routine find_nearness(const model::Stimulus& site, Values& near);
   Routine note_site_leads();
   Routine run(const MarkSite& op);
+  Routine run(const SumNearSite& op);
   // In block_checks.cpp.
   Routine run(const Direct& op);
   Routine run(const Tangent& op);

@@ -124,6 +124,22 @@ Routine Block::run(const MarkSite& op) {
   registers_[op.into] = std::move(near);
 }
 
+Routine Block::run(const SumNearSite& op) {
+  ghosts_->set_beat(op.beat);
+  Values near;
+  co_await find_nearness(op.site, near);
+  const Values& values = get(op.name);
+  ExactSum sum;
+  std::size_t count = 0;
+  for (std::size_t i = 0; i < near.size(); ++i) {
+    if (near[i] <= 0 || (op.skips_site && near[i] >= 1)) continue;
+    sum.add(values[i]);
+    ++count;
+  }
+  totals_.sums.push_back(sum);
+  add_count(count);
+}
+
 Routine Block::note_site_leads() {
   const int beat = passes_->beat();
   const std::vector<model::Stimulus>& sites = problem_->beats[beat].stimuli;

@@ -277,6 +277,15 @@ struct MarkSite {
   ADHEX_FIELDS(beat, site, into)
 };
 
+/// Sums a register, and the number 1, over the cells that have any such nearness.
+struct SumNearSite {
+  int beat = 0;
+  model::Stimulus site;
+  std::string name;
+  bool skips_site = false;  ///< Whether the cells within the stimulus are left out.
+  ADHEX_FIELDS(beat, site, name, skips_site)
+};
+
 /// Writes in each cell the value of the one that lies so many cells on along an axis, or 0 if the
 /// tissue ends before that.
 struct Look {
@@ -429,7 +438,7 @@ using Op = std::variant<Load, Recall, Keep, Prepare, Forward, Measure, Pull, Rev
                         Replace, SurveyCoarse, fit::CellOp, Restrict, Weigh, Rerecord, Substitute,
                         CountReceivers, Look, Gauge, MeasureShared, MeasureSignals, ShiftTimes,
                         SortArrivals, TakeTotals, FindPaths, CarryWeights, GaugePaths, SealFrames,
-                        MarkSite, Sharpen, UseRepolarisation, fit::SampleOp>;
+                        MarkSite, Sharpen, UseRepolarisation, fit::SampleOp, SumNearSite>;
 using Ops = std::vector<Op>;
 
 inline std::string direction_name(const std::string& parameter) { return "direction_" + parameter; }

@@ -37,19 +37,12 @@ constexpr double fewest_cells = 3;
 /// Twice the logarithm of the odds at which the recordings decide between two fits.
 constexpr double decisive = 6;
 
-const std::string near_name = "weak.near";
 const std::string marks_name = "weak.marks";
 const std::string spare_name = "weak.spare";
 
-fit::Drop drop_scratch() { return {{near_name, marks_name, spare_name}}; }
+fit::Drop drop_scratch() { return {{marks_name, spare_name}}; }
 
-/// Two sums, of which the first counts the marked cells near the site.
-void add_count(const sweep::MarkSite& site, sweep::Ops& ops) {
-  ops.insert(ops.end(),
-             {site, Map{Map::positive, near_name}, fit::SumRegions{near_name, 0, marks_name}});
-}
-
-/// Those of the `sites` with marked cells near them, from the sums of each one's add_count().
+/// Those of the `sites` with marked cells near them, from each one's two sums.
 std::vector<saves::SiteNumber> marked(const std::vector<saves::SiteNumber>& sites,
                                       const Values& sums) {
   std::vector<saves::SiteNumber> found;
@@ -74,17 +67,18 @@ void add_late(int beat, double delay, sweep::Ops& ops) {
               Combine{marks_name, {{1, spare_name}, {-1, marks_name}}}});
 }
 
-/// Those that the user gave, where the search has left them. It makes the others wider.
-std::map<saves::SiteNumber, sweep::MarkSite> given_sites(const Fitted& fitted) {
+/// Those that the user gave, where the search has left them. It makes the others wider. Each counts
+/// the marked cells near it.
+std::map<saves::SiteNumber, sweep::SumNearSite> given_sites(const Fitted& fitted) {
   model::Problem placed = fitted.problem;
   if (!fitted.sources().empty()) place_sources(fitted.sources(), placed);
-  std::map<saves::SiteNumber, sweep::MarkSite> sites;
+  std::map<saves::SiteNumber, sweep::SumNearSite> sites;
   for (int number = 0; number < std::ssize(placed.beats); ++number) {
     const model::Beat& beat = placed.beats[number];
     for (int i = 0; beat.timed() && i < std::ssize(beat.stimuli); ++i) {
       const model::Stimulus& site = beat.stimuli[i];
       if (!model::enters(site) && !(site.smooth && site.smooth->found))
-        sites[{number, i}] = {number, site, near_name};
+        sites[{number, i}] = {number, site, marks_name};
     }
   }
   return sites;
@@ -127,7 +121,7 @@ Routine SuspectingSites::find(std::vector<saves::SiteNumber>& suspects) {
   }
   for (const auto& [number, site] : sites) {
     suspects.push_back(number);
-    add_count(site, ops);
+    ops.emplace_back(site);
   }
   ops.emplace_back(drop_scratch());
   co_await fit_.add_up(std::move(ops), sums);
@@ -146,13 +140,14 @@ class HalvingSites : public FitPhase {
     co_await find_brief_run(steps);
     if (steps == 0) co_await fit_.runner.evaluate(fit_.rough_run());
     Ops ops = steps > 0 ? brief_run(steps) : Ops();
-    for (const saves::SiteNumber& number : saved_.sites) {
-      add_late(number.first, delay_of(number), ops);
-      if (steps > 0) {
+    for (std::size_t i = 0; i < saved_.sites.size(); ++i) {
+      const saves::SiteNumber& number = saved_.sites[i];
+      if (needs_other_marks(i)) add_late(number.first, delay_of(number), ops);
+      if (needs_other_marks(i) && steps > 0) {
         add_decided(number, steps, spare_name, ops);
         ops.emplace_back(fit::Pair{marks_name, fit::Pair::product, marks_name, spare_name});
       }
-      add_count(sites_.at(number), ops);
+      ops.emplace_back(sites_.at(number));
     }
     ops.emplace_back(drop_scratch());
     Values sums;
@@ -172,6 +167,12 @@ class HalvingSites : public FitPhase {
     const model::Stimulus& site = sites_.at(number).site;
     return (site.end_step - site.first_step) * fit_.problem.dt + most_delay;
   }
+  /// Than the site before it. A beat may have dozens of sites, and marks are made for all cells.
+  bool needs_other_marks(std::size_t site) const {
+    const std::vector<saves::SiteNumber>& all = saved_.sites;
+    return site == 0 || all[site].first != all[site - 1].first ||
+           delay_of(all[site]) != delay_of(all[site - 1]);
+  }
   /// Marks the cells of which a run of so many steps tells whether they are late.
   void add_decided(const saves::SiteNumber& number, int steps, const std::string& into,
                    Ops& ops) const;
@@ -182,7 +183,7 @@ class HalvingSites : public FitPhase {
 
   const saves::HalvingSites& saved_;
   Fitted fitted_{fit_};
-  std::map<saves::SiteNumber, sweep::MarkSite> sites_ = given_sites(fitted_);
+  std::map<saves::SiteNumber, sweep::SumNearSite> sites_ = given_sites(fitted_);
 };
 
 void HalvingSites::add_decided(const saves::SiteNumber& number, int steps, const std::string& into,
@@ -197,19 +198,17 @@ Routine HalvingSites::find_brief_run(int& steps) {
   for (const int share : {12, 6, 3}) {
     const int tried = fit_.problem.steps / share / unit * unit;
     Ops ops;
-    for (const saves::SiteNumber& number : saved_.sites) {
-      add_decided(number, tried, marks_name, ops);
-      // Within the site the nearness is 1, and cells there fire even if no front leaves it.
-      ops.insert(ops.end(), {sites_.at(number), Combine{spare_name, {{-1, near_name}}, 1},
-                             fit::Pair{near_name, fit::Pair::least, near_name, spare_name},
-                             Map{Map::positive, near_name}, fit::SumRegions{near_name},
-                             fit::SumRegions{near_name, 0, marks_name}});
+    for (std::size_t i = 0; i < saved_.sites.size(); ++i) {
+      if (needs_other_marks(i)) add_decided(saved_.sites[i], tried, marks_name, ops);
+      sweep::SumNearSite around = sites_.at(saved_.sites[i]);
+      around.skips_site = true;  // Cells there fire even if no front leaves it.
+      ops.emplace_back(std::move(around));
     }
     ops.emplace_back(drop_scratch());
     Values sums;
     co_await fit_.add_up(std::move(ops), sums);
     bool suffices = true;
-    for (std::size_t i = 0; i < sums.size(); i += 4) suffices &= 2 * sums[i + 2] > sums[i];
+    for (std::size_t i = 0; i < sums.size(); i += 2) suffices &= 2 * sums[i] > sums[i + 1];
     if (!suffices) continue;
     steps = tried;
     co_return;
@@ -290,7 +289,7 @@ Routine DoublingSites::compare_searches(double preference) {
     mark(contrary_ratio);
     for (const auto& [number, site] : given_sites(fitted_)) {
       compared.push_back(number);
-      add_count(site, ops);
+      ops.emplace_back(site);
     }
   }
   ops.emplace_back(drop_scratch());
