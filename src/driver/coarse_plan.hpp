@@ -21,8 +21,10 @@ struct CoarsePlan {
   std::uint64_t problem_fingerprint = 0;
   /// For each coarse block, one of the first team's. They lie evenly over the nodes.
   sweep::Hosts hosts;
-  /// On no node does its tape take more than half of the budget. With room, it recomputes nothing.
-  schedule::Shape shape;
+  /// Even if no tile sleeps, its tape takes at most half of each node's budget.
+  schedule::Shape dense_shape;
+  /// Its tape holds the whole run, so it recomputes nothing.
+  schedule::Shape whole_shape;
 };
 
 }  // namespace adhex::driver

@@ -78,6 +78,7 @@ class Driver {
   bool awaits_regular_save() const;
   void order_regular_saves();
   void pace_saves();
+  bool is_short_step_due() const;
   void record(Progress progress, const Callback& then);
   /// The record may free what the program would go on to name, so that stops at once.
   void end_with(Progress progress, const std::string& cause);
@@ -110,6 +111,7 @@ class Driver {
   std::uint32_t last_fixed_save_ = 0;
   std::uint32_t opening_save_ = 0;  ///< The last that was ordered, and when.
   std::optional<Duration> opened_;
+  std::optional<Duration> last_keep_;  ///< When a fit last began to save between two steps.
 
   State state_ = State::running;
   bool recording_ = false;  ///< The leader has yet to confirm a record.

@@ -20,6 +20,10 @@ class Program {
   void stop_fit() {
     if (fit_) fit_->stop();
   }
+  /// Whether a fit should save the next of its short steps.
+  void set_save_due(bool is_due) {
+    if (fit_) fit_->set_save_due(is_due);
+  }
   void allow_steps() {
     if (fit_) fit_->allow_steps();
   }

@@ -20,7 +20,9 @@ sweep::Totals unpacked(sweep::PackedTotals packed) {
           {},
           {},
           std::move(packed.repolarisation_screenings),
-          std::move(packed.digests)};
+          std::move(packed.digests),
+          {},
+          packed.lacks_coarse_tape};
 }
 
 bool takes_totals(const sweep::Op& op) { return std::holds_alternative<sweep::TakeTotals>(op); }

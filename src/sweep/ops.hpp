@@ -91,8 +91,11 @@ struct Forward {
   int stops_at = 0;    ///< Unless it is 0, the pass stops at this step, with the readout so far.
   bool films = false;  ///< Whether it writes the beat's frames, and hands over their digest.
   Names reused;        ///< Earlier beats' registers that a save has, so they must not have changed.
+  /// Whether a coarse pass's tape has room only if enough tiles sleep. A block that finds none goes
+  /// on without its tape, and no Reverse may follow.
+  bool may_outgrow = false;
   ADHEX_FIELDS(beat, from, shape, reversed, first_save, carried, saved_by, dense, phases, coarse,
-               shown, width, stops_at, films, reused)
+               shown, width, stops_at, films, reused, may_outgrow)
 };
 
 /// Sums: each team's model::BeatSums, in turn.
@@ -502,8 +505,9 @@ struct TotalsOf {
   std::map<std::string, Digest> digests;  ///< The parts of `digest`, by array.
   /// The doubles of all blocks' `shares`, which the driver gets in their place.
   Bytes share_totals;
+  bool lacks_coarse_tape = false;  ///< Some block has outgrown it: see Forward::may_outgrow.
   ADHEX_FIELDS(sums, receipt, digest, screenings, bands, maxima, coarse_sums, links, shares,
-               repolarisation_screenings, digests, share_totals)
+               repolarisation_screenings, digests, share_totals, lacks_coarse_tape)
 
   std::size_t bytes_of_sums() const {
     return sums.bytes() + coarse_sums.bytes() + shares.bytes() + share_totals.size();
@@ -529,6 +533,7 @@ struct TotalsOf {
     for (std::size_t i = 0; i < other.maxima.size(); ++i)
       maxima[i] = std::max(maxima[i], other.maxima[i]);
     receipt.add(other.receipt);
+    lacks_coarse_tape = lacks_coarse_tape || other.lacks_coarse_tape;
     digest.add(other.digest);
     for (const auto& [name, part] : other.digests) digests[name].add(part);
     links.insert(links.end(), other.links.begin(), other.links.end());

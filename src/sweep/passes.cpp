@@ -129,8 +129,11 @@ void Passes::drop_beat() {
 
 void Passes::reserve_tape() {
   const int rounds = op_.shape.segments.length;
-  if (problem_.sleeps && !op_.coarse) {
-    const schedule::Budget& node = context_.budget;
+  const schedule::Budget& node = context_.budget;
+  if (op_.coarse) {  // The rest is for the coarse blocks themselves.
+    context_.tape_pool->set_limit({.bytes = node.bytes / 4 * 3, .is_enforced = op_.may_outgrow});
+    stepper_.tape().draw_on(context_.tape_pool);
+  } else if (problem_.sleeps) {
     context_.tape_pool->set_limit({.bytes = node.bytes + node.savings.pasts,
                                    .is_enforced = node.savings.any(),
                                    .reserved = rounds * node.per_taped_round});
@@ -302,7 +305,7 @@ Routine Passes::first_sweep(int first, int end) {
     }
     co_await fill_ghosts(Pass::forward, round);
     const bool has_frames = movie_.aim(round);
-    advance(&beat_.samples);
+    advance_first();
     if (has_frames) co_await movie_.write(round);
   }
   co_await movie_.flush();
@@ -311,6 +314,20 @@ Routine Passes::first_sweep(int first, int end) {
   // A map of crossings would hide it. A gradient shows it by itself, and a fit then steps back.
   blew_up_ = (!op_.reversed || op_.shown) && !snapshots_.state_is_finite();
   context_.timed(&Spent::computing, [&] { guard_.check(); });
+}
+
+/// The stepper asks for a round's slot before it changes anything.
+void Passes::advance_first() {
+  const int round = action_.value().first;
+  try {
+    advance(&beat_.samples);
+  } catch (const model::Outgrown&) {
+    if (!op_.may_outgrow) throw;
+    release_tape();
+    cursor_.reset();
+    action_ = {Kind::advance, round, problem_.rounds()};
+    advance(&beat_.samples);
+  }
 }
 
 void Passes::check_state(int round) {

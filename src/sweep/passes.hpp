@@ -42,6 +42,7 @@ class Passes {
 
   /// Of the last forward().
   BandTotals band_totals(BlockId block) const;
+  bool has_outgrown_tape() const { return op_.may_outgrow && !cursor_; }
   const std::map<std::string, Digest>& digests_of_frames() const { return movie_.digests(); }
   /// Of the last reverse(): see Band::leak_at().
   const model::Leak& leak() const { return beat_.leak; }
@@ -84,6 +85,8 @@ class Passes {
   Routine fill_ghosts(halo::Pass pass, int round);
   /// Does the first round of `action_`, whose ghosts have been filled.
   void advance(std::vector<model::Sample>* samples);
+  /// The same in the first sweep. See Forward::may_outgrow.
+  void advance_first();
   Routine begin_recomputing();
   Routine recompute();
   /// Whether the state of the next round of `action_` is needed to round its adjoint.

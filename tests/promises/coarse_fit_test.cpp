@@ -125,6 +125,56 @@ TEST(CoarseFit, NeitherNodesNorTeamsNorGoingOnFromEverySaveChangeABit) {
   EXPECT_EQ(encode(rig.outcome->history).view(), encode(expected.history).view());
 }
 
+/// A strip on which most tiles of either grid sleep.
+CutJob fit_of_a_strip() {
+  CutJob fit = cut({.grid = {{192, 16, 1}, {0.25, 0.25, 0.25}},
+                    .blocks = {4, 1, 1},
+                    .round_steps = 4,
+                    .steps = 1200,
+                    .kind = JobKind::fit,
+                    .sleeps = true});
+  record(fit, 0, [](const Point& at) { return at[0] < 10 ? 2 * at[0] : NAN; });
+  fit::Settings& settings = fit.job.fit;
+  settings.iterations = settings.timed_beats = 1;
+  settings.staged = settings.automatic = true;
+  settings.coarse = fit::coarsening_of(fit.job.problem, 2);
+  validate(fit.job);
+  return fit;
+}
+
+TEST(CoarseFit, ARunThatOutgrowsItsTapeIsRepeatedWithNoFaultAndTheSameBits) {
+  Rig ample(fit_of_a_strip(), 1);
+  ample.run();
+  const Outcome& expected = ample.outcome.value();
+  ASSERT_GT(expected.history.back().coarse_evaluations, 1);
+
+  Rig tight(fit_of_a_strip(), 1);
+  Footprint all;
+  for (const Footprint& block : footprints(tight.job)) all += block;
+  tight.memory = all.least();
+  tight.run();
+  EXPECT_TRUE(tight.troubles.empty());
+  EXPECT_GT(tight.outcome.value().effort.cell_steps, expected.effort.cell_steps);
+  EXPECT_EQ(tight.outcome->digest, expected.digest);
+  EXPECT_EQ(tight.outcome->receipt, expected.receipt);
+}
+
+TEST(CoarseFit, ItsShortStepsAreSavedByTimeUnlessTheJobSetsItsSaves) {
+  const auto saves_on_the_coarse_grid = [](std::optional<int> save_every) {
+    CutJob fit = fit_of_a_strip();
+    fit.job.resources.save_every = save_every;
+    Rig rig(fit, 2);
+    std::set<std::uint32_t> saves;
+    rig.run([&] {
+      if (rig.progress && rig.progress->manifest.find("coarse.observed_0.0"))
+        saves.insert(rig.progress->save);
+      return false;
+    });
+    return saves.size();
+  };
+  EXPECT_LT(2 * saves_on_the_coarse_grid(std::nullopt), saves_on_the_coarse_grid(1200));
+}
+
 TEST(CoarseFit, AnEpochShowsItsEvaluationBeforeItHasPlanned) {
   Rig rig(coarse_fit(all_iterations), 2);
   rig.run([&] { return rig.progress && rig.progress->position.evaluation > 0; });

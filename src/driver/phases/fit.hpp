@@ -63,6 +63,7 @@ struct Fit {
   Ops ops;
   std::optional<saves::FitPhase> next;
   bool is_stopping = false;  ///< The user has asked for the result as it is.
+  bool is_save_due = true;   ///< By the driver's clock.
   bool lacks_room;           ///< Whether steps were still withheld when the present phase began.
 };
 

@@ -82,7 +82,8 @@ Routine FitLoop::save() {
   const bool searches_again = fit_.saved.ending && phase_->search() != nullptr;
   if (fit_.lacks_room && (searches_again || saving == Saving::never))
     co_return runner.saves.skip_keep();
-  if (saving == Saving::never || (saving == Saving::if_idle && !runner.saves.kept())) co_return;
+  if (saving == Saving::never || (saving == Saving::if_due && !fit_.is_save_due)) co_return;
+  if (saving != Saving::always && !runner.saves.kept()) co_return;
   co_await runner.await_kept();
   sweep::Names kept = fit_.saved.ending ? fit_.fitted_registers() : sweep::Names();
   std::ranges::transform(kept, kept.begin(), sweep::fitted_name);

@@ -13,6 +13,7 @@ class FitLoop {
   /// From the runner's state to its outcome.
   Routine run();
   void stop() { fit_.is_stopping = true; }
+  void set_save_due(bool is_due) { fit_.is_save_due = is_due; }
   /// It saves all from its next phase on. Two searches give their registers the same names, so the
   /// middle of one can't be saved after the end of another.
   void allow_steps() { has_found_room_ = true; }

@@ -30,6 +30,7 @@ enum class Part : std::uint8_t {
 enum class Saving : std::uint8_t {
   never,
   if_idle,  ///< For a step that is too short to wait for the save before it.
+  if_due,   ///< The same, and only once Fit::is_save_due.
   always,   ///< A step with an evaluation needs this.
 };
 

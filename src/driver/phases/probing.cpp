@@ -143,7 +143,7 @@ Routine Probing::probe_coarsely() {
     ops.insert(ops.end(), {recording, sweep::Measure{}});
     sweep::Totals measured;
     co_await fit_.runner.run(std::move(ops), measured);
-    ops = coarse.reverse(beat, sums_of(measured, 0));
+    ops = coarse.reverse(beat, measured);
   }
   co_await add_probe(ops);
   ops.insert(ops.end(), {sweep::OnGrid{false}, sweep::Settle{saved_.probes == 0}});

@@ -60,10 +60,10 @@ TEST(CoarsePlan, TheFullSizeGridIsColumnsThatLieEvenlyOverTheNodes) {
   }
 }
 
-TEST(CoarsePlan, ItsTapeHoldsTheWholeRunOnlyIfTheNodesHaveRoom) {
+TEST(CoarsePlan, ItsDenseTapeHoldsTheWholeRunOnlyIfTheNodesHaveRoom) {
   const CoarsePlan roomy = plan_of(full_size(1), 100);
-  EXPECT_EQ(roomy.shape.segments.length, roomy.problem.rounds());
-  EXPECT_LT(plan_of(full_size(1), 2).shape.segments.length, roomy.problem.rounds() / 2);
+  EXPECT_EQ(roomy.dense_shape.segments.length, roomy.problem.rounds());
+  EXPECT_LT(plan_of(full_size(1), 2).dense_shape.segments.length, roomy.problem.rounds() / 2);
 }
 
 // The run is too long for the job's own rule to freeze anything, and its front has to crawl through
