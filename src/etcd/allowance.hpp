@@ -10,11 +10,15 @@ namespace adhex::etcd {
 
 struct Allowance {
   std::uint64_t whole = 0;
-  std::uint64_t unused = 0;  ///< What the members' logs do not take just now.
+  std::uint64_t unused = 0;  ///< What the members' files do not take just now.
 };
 
 /// Nothing for a node that has never kept the records. It blocks, and passes over disk errors.
 Allowance allowance_of(const Folder& folder);
+
+/// Gives a running member's database room to grow in, as etcd does only for its log. The member
+/// then outlives a disk that another program fills. It blocks, and passes over disk errors.
+void reserve_growth(const std::filesystem::path& member);
 
 /// Removes the empty file that an ended member had ready for its log. On a full disk, that makes
 /// the room to read the rest.

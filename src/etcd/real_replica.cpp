@@ -6,6 +6,7 @@
 
 #include "control/clock_ids.hpp"
 #include "control/stored.hpp"
+#include "etcd/allowance.hpp"
 #include "etcd/lines.hpp"
 #include "os/files.hpp"
 
@@ -215,6 +216,7 @@ Standing RealReplica::look(const std::shared_ptr<Table>& table) {
   for (const auto& [life, listed] : list_members()) standing.members.push_back(life);
   is_alone_ = without_learner(found->roster.seats).size() == 1;
   tidy();
+  reserve_growth(member_folder_);
   history_.trim(gateway_);
   scrub(table);
   standing.damage = damage_;

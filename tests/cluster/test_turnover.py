@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 from harness import (
@@ -128,7 +129,9 @@ def test_a_flipped_bit_in_a_folders_name_is_outvoted(cluster, start_node, tmp_pa
     assert identity.read_text() == sound
 
 
-def test_a_keeper_that_starts_with_little_room_still_holds_its_reserve(tmp_path):
+@pytest.fixture
+def small_disk(tmp_path):
+    """The data folder of a cluster's only node, on a disk of 170 MiB."""
     disk = f'mount -t tmpfs -o size=170m none {tmp_path}/data && exec "$@"'
     machine = ["unshare", "--map-root-user", "--mount", "sh", "-c", disk, "sh"]
     (tmp_path / "data").mkdir()
@@ -140,10 +143,23 @@ def test_a_keeper_that_starts_with_little_room_still_holds_its_reserve(tmp_path)
         with subprocess.Popen([*machine, *node, "--data", tmp_path / "data"]) as process:
             try:
                 wait_until(lambda: cluster.count_up() == 1)
-                seen = f"/proc/{process.pid}/root{tmp_path}/data"
-                wait_until(lambda: shutil.disk_usage(seen).used >= 128_000_000)
+                yield Path(f"/proc/{process.pid}/root{tmp_path}/data")
             finally:
                 process.terminate()
+
+
+def test_a_keeper_that_starts_with_little_room_still_holds_its_reserve(small_disk):
+    wait_until(lambda: shutil.disk_usage(small_disk).used >= 128_000_000)
+
+
+def test_a_keepers_database_grows_on_a_disk_that_another_program_has_filled(small_disk):
+    (database,) = small_disk.glob("records/member-*/member/snap/db")
+    wait_until(lambda: database.stat().st_blocks * 512 > database.stat().st_size + 2**20)
+    with pytest.raises(OSError, match="No space"), open(small_disk / "filler", "wb", 0) as filler:
+        while True:
+            filler.write(bytes(1 << 16))
+    size = database.stat().st_size
+    wait_until(lambda: database.stat().st_size > size + 8192)
 
 
 def test_a_listed_nodes_folder_gives_its_name_unless_that_is_damaged(cluster, start_node, tmp_path):
