@@ -13,3 +13,5 @@
 **Test.** `GuardStory.AnEmptiedKeeperThatTookAnothersNameFindsItsOwn`. Only the long case, `keepers/swapped_addresses_stop_the_restart`, runs the new start.
 
 **Cost.** None.
+
+**Left.** Nodes whose addresses differ from the listed ones still need `--address`.

@@ -13,6 +13,6 @@
 | Refusing the order if too few keepers have noted it | The disk may hang just after the note, which the test also does |
 | Listing only the keepers that answer, for `restore` too | A hung keeper would then stop all saving even after a sound one had returned |
 
-**Test.** `Lines.NorWhileItIsOnlyInTheOtherKeepersMemory`, and both cases. Two stories had demanded a confirmation beside disks that take no writes (`Lines.NorIfASnapshotOfItsDiskStoodIn`, `NorIfItWasGivenOnANodeThatIsNoKeeper`). They now demand the error, and judge what follows as before. The warning in `NorUntilTwoOfFiveKeepersKnow` now also names the keepers that were off.
+**Test.** `Lines.NorWhileItIsOnlyInTheOtherKeepersMemory`, and both cases. Two stories had demanded a confirmation beside disks that take no writes (`Lines.NorIfASnapshotOfItsDiskStoodIn`, `NorIfItWasGivenOnANodeThatIsNoKeeper`). So had the three cases `keepers/unnoted_restore_*`. They now demand the error, and judge what follows as before. The warning in `NorUntilTwoOfFiveKeepersKnow` now also names the keepers that were off.
 
 **Cost.** Beside such a disk the command exits with 1 after 15 s, or after a minute if that keeper is still reading its copy. Nothing is saved until that disk or another former keeper's has the new line, or the operator forgets them. A report has one more field.

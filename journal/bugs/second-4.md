@@ -13,7 +13,7 @@
 | The impostor only follows no leader | It still answered probes and searches, so the result counted as lost |
 | It hears nothing, but the keepers believe it | Its answer showed the keeper's life as over, and it got that seat |
 
-**Tests.** `GuardStory.ItStaysOutWhileThatKeeperHasItsSeat` and `ButItReplacesAKeeperThatStaysSilentInAClusterThatServes`. Only the long case, `keepers/newcomer_shuts_out_a_late_keeper`, runs the node's part.
+**Tests.** `GuardStory.ItStaysOutWhileThatKeeperHasItsSeat` and `ButItReplacesAKeeperThatStaysSilentInAClusterThatServes`. Only the long case, `keepers/newcomer_shuts_out_a_late_keeper`, runs the node's part. It held in 5 runs of 6, and gave no verdict in the other, where the late keeper led nearly every time.
 
 **Cost.** Without `--name`, the replacement of a keeper that had moved joins 10 s later.
 

@@ -6,7 +6,7 @@ there. With `control`, no restore is given."""
 import time
 
 from cases.harness.hosts import lab, sh, until
-from cases.operator.ops import CONTROL
+from cases.operator.ops import CONTROL, records
 from cases.records.keepers import conclude, finish, missing, start, why
 
 with lab(4, disk_mib=512) as c:
@@ -20,18 +20,8 @@ with lab(4, disk_mib=512) as c:
         c.start(node)
     why(c)
     if not CONTROL:
-        assert (
-            c(
-                "records",
-                "restore",
-                c.root / "records.bak",
-                "--data",
-                c.data(worker),
-                at=worker,
-                limit=150,
-            )["rc"]
-            == 0
-        )
+        reply = records(c, worker, "restore", c.root / "records.bak", limit=150)
+        assert reply["rc"] == 1 and f"replaced only on {worker}" in reply["err"], reply
     c.kill(*c.nodes)
     for node in keepers:
         sh("chattr", "-i", c.data(node) / "records")

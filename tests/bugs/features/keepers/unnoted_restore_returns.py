@@ -17,7 +17,7 @@ with lab(3, disk_mib=1024) as c:
     time.sleep(5)
     sh("chattr", "+i", c.data("h1") / "records")
     reply = records(c, "h0", "restore", backup)
-    assert reply["rc"] == 0, reply
+    assert reply["rc"] == 1 and "replaced only on h0" in reply["err"], reply
     c.kill("h0", "h1")
     c.data("h0").rename(c.disk("h0") / "first")
     sh("chattr", "-i", c.data("h1") / "records")

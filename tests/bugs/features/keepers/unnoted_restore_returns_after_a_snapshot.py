@@ -7,7 +7,7 @@ import shutil
 import time
 
 from cases.harness.hosts import lab, sh, until
-from cases.operator.ops import CONTROL
+from cases.operator.ops import CONTROL, records
 from cases.records.keepers import conclude, finish, missing, start, why
 
 with lab(3, disk_mib=512) as c:
@@ -19,12 +19,8 @@ with lab(3, disk_mib=512) as c:
     c.start("h1")
     time.sleep(8)
     sh("chattr", "+i", c.data("h1") / "records")
-    assert (
-        c("records", "restore", c.root / "records.bak", "--data", c.data("h0"), at="h0", limit=150)[
-            "rc"
-        ]
-        == 0
-    )
+    reply = records(c, "h0", "restore", c.root / "records.bak", limit=150)
+    assert reply["rc"] == 1 and "replaced only on h0" in reply["err"], reply
     c.kill("h0", "h1")
     sh("mv", c.data("h0"), c.root / "restored")
     sh("mv", c.root / "snapshot", c.data("h0"))
