@@ -27,6 +27,10 @@ constexpr double overdue_after = 8;
 /// A save comes early if the next place for it would stretch the interval by more than this.
 constexpr double most_stretch = 1.5;
 constexpr double longest_wait = 20;
+/// No cheap place is waited for beyond `longest_interval`, or beyond so many times what a save
+/// takes. That is judged once this share of it has passed, since blocks reverse in bursts.
+constexpr double longest_gap_per_save_second = 3;
+constexpr double share_before_judging = 0.55;
 /// Reports are up to a few periods old, and the order has yet to travel.
 constexpr double lead = 1;
 /// Blocks reverse in bursts, and recompute between them, so their rate is a mean over this long.
@@ -70,6 +74,12 @@ int SavePacer::Beat::spacing_at(int tick) const {
   return tick < segments.rounds ? segments.length_at(tick) : schedule::fold_rounds;
 }
 
+/// At the mean rate since the last save.
+bool SavePacer::is_too_far(int tick, int fastest) const {
+  return (tick - fastest) * unsaved_.seconds >
+         (fastest - unsaved_.first_tick) * (longest_gap_ - unsaved_.seconds);
+}
+
 std::optional<int> SavePacer::choose_tick(int fastest, double waited, double interval) const {
   const int tick = soonest_tick(fastest);
   if (haste_ != Haste::none) return tick;
@@ -80,8 +90,10 @@ std::optional<int> SavePacer::choose_tick(int fastest, double waited, double int
   const bool cheap =
       spacing <= wait_for_fold_ * peak_rate_ && beat_.next_tick(tick, true) <= tick + 2 * spacing;
   const int end = beat_.next_tick(tick, cheap);
-  const bool early =
-      due(end) < interval && due(beat_.next_tick(end + 1, cheap)) < interval + most_stretch;
+  const bool is_judged = unsaved_.seconds >= share_before_judging * longest_gap_;
+  if (is_judged && (!cheap || is_too_far(end, fastest))) return tick;
+  const bool early = due(end) < interval && due(beat_.next_tick(end + 1, cheap)) <
+                                                std::min(interval + most_stretch, longest_gap_);
   return early ? std::nullopt : std::optional(end);
 }
 
@@ -96,6 +108,9 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
     reached_ = true;
     last_save_ = now;
   }
+  if (!moving_ || last_save_ > unsaved_.since || report.fastest_tick < unsaved_.first_tick)
+    unsaved_ = {report.fastest_tick, now};
+  unsaved_.seconds = seconds(now - unsaved_.since);
   const double cost = report.save_seconds > 0 ? report.save_seconds : expected_seconds_;
   const bool wary = now < wary_until_;
   const Pace& pace = wary ? wary_pace : calm_pace;
@@ -112,6 +127,7 @@ std::uint32_t SavePacer::plan(Duration now, const Beat& beat, const Report& repo
                                                 most_interval));
   wait_for_fold_ = std::clamp(std::max(cost * pace.wait_per_save_second, 2 * affordable),
                               pace.wait_for_fold, longest_wait);
+  longest_gap_ = std::max(cost * longest_gap_per_save_second, longest_interval);
   const double waited = seconds(now - last_save_);
   // A tick that was chosen at the forward pass's rate comes far later than was thought.
   if (next_ != 0 && !reached_ && ticks_per_second_ > 0) {

@@ -53,14 +53,22 @@ class SavePacer {
  private:
   void measure(Duration now, std::uint32_t save);
   int soonest_tick(int fastest) const;
+  bool is_too_far(int tick, int fastest) const;
   std::optional<int> choose_tick(int fastest, double waited, double interval) const;
 
   Beat beat_;
   Duration last_save_;
+  /// The fastest block's work since then. The time for which it loads is none.
+  struct {
+    int first_tick = 0;
+    Duration since{};
+    double seconds = 0;
+  } unsaved_;
   Duration wary_until_ = Duration::min();
   double expected_seconds_ = 0;
   double cells_per_thread_ = 0;
-  double wait_for_fold_ = 0;  ///< In seconds.
+  double wait_for_fold_ = 0;  ///< In seconds, as is the next.
+  double longest_gap_ = 0;
   std::uint32_t next_ = 0;
   bool reached_ = false;
   Haste haste_ = Haste::none;

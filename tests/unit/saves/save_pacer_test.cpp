@@ -11,11 +11,13 @@ namespace {
 using namespace std::chrono_literals;
 
 /// The most seconds between two saves of a beat whose passes go at these ticks a second.
-double longest_gap(int rounds, double forward, double reverse) {
+double longest_gap(int rounds, double forward, double reverse, double save_seconds = 1,
+                   double cells_per_thread = 0) {
   constexpr std::uint32_t first_save = 1;
   constexpr Duration period = 100ms;
   SavePacer pacer({});
-  pacer.expect(1);
+  pacer.expect(save_seconds);
+  pacer.set_cells_per_thread(cells_per_thread);
   std::uint32_t recorded = 0;
   Duration now{};
   Duration last{};
@@ -42,6 +44,12 @@ TEST(SavePacer, DoesNotWaitForAFoldThatItChoseAtTheForwardRate) {
   }
 }
 
+TEST(SavePacer, ALargeJobSavesEveryTenSecondsHoweverFarApartItsFoldsAre) {
+  for (int fold_seconds = 4; fold_seconds <= 30; ++fold_seconds) {
+    EXPECT_LE(longest_gap(1000, 11, 32.0 / fold_seconds, 3, 3e6), 10.2) << fold_seconds;
+  }
+}
+
 TEST(SavePacer, WhereSavesAreSlowItWaitsLongerForAFold) {
   constexpr int rounds = 320;
   const auto saves_between_folds = [](double save_seconds, int tenths = 4) {
@@ -58,7 +66,8 @@ TEST(SavePacer, WhereSavesAreSlowItWaitsLongerForAFold) {
                                  [](auto tick) { return tick % schedule::fold_rounds != 0; });
   };
   EXPECT_GT(saves_between_folds(0.5), 8);
-  EXPECT_LE(saves_between_folds(3), 1);
+  EXPECT_LE(saves_between_folds(3, 3), 1);
+  EXPECT_LE(saves_between_folds(4.5), 1);
   EXPECT_GT(saves_between_folds(0.5, 2), 8);
 }
 
