@@ -41,6 +41,7 @@ class Driver {
   struct Work {
     Work(const Assignment& assignment, saves::CheckpointPlan planned, Duration now);
     saves::CheckpointPlan plan;
+    saves::BandNotes band;
     saves::SaveTracker saves;
     saves::FixedSaves fixed;
     Program program;
@@ -82,7 +83,8 @@ class Driver {
   void record(Progress progress, const Callback& then);
   /// The record may free what the program would go on to name, so that stops at once.
   void end_with(Progress progress, const std::string& cause);
-  void plan_for_large_checkpoints(const std::string& cause);
+  void revise_plan();
+  void end_outgrown(const std::string& cause);
   void end_epoch(Trouble trouble);
   Position position() const;
   void follow_in_timeline();
@@ -114,8 +116,9 @@ class Driver {
   std::optional<Duration> last_keep_;  ///< When a fit last began to save between two steps.
 
   State state_ = State::running;
-  bool recording_ = false;  ///< The leader has yet to confirm a record.
-  bool withholds_steps_;    ///< See Assignment.
+  bool recording_ = false;        ///< The leader has yet to confirm a record.
+  bool withholds_steps_;          ///< See Assignment.
+  bool has_new_budgets_ = false;  ///< The next stage takes them to the workers.
   bool stops_fit_ = false;
   bool rewrites_maps_ = false;
   Lack lack_ = Lack::none;

@@ -604,7 +604,8 @@ bool Scheduler::takes_doubtful_nodes(LiveJob& live) {
 bool Scheduler::lacks_nodes(LiveJob& live, Pass& pass) {
   blocks_held_ += live.demand.blocks.size();
   if (takes_doubtful_nodes(live) || is_stranded(live)) return true;
-  const std::optional<std::string> never = never_fits(live.job, live.demand, pass.occupancy);
+  const std::optional<std::string> never =
+      never_fits(live.job, live.demand, pass.occupancy, band_of(live));
   const bool hopeless = has_never_fitted(live, pass) || has_lost_its_model(live, pass);
   if (never && knows_all_machines(live) && hopeless) refusals_[live.id] = *never;
   if (never || !placer_.plan(live, Occupancy(members_, host_.name()), Scope::up)) {

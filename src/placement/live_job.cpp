@@ -157,6 +157,11 @@ std::optional<Outcome> LiveJob::preview() const {
                  .history = progress->history};
 }
 
+Circumstances band_of(const LiveJob& live) {
+  Circumstances past = saves::circumstances_of(live.progress, false);
+  return {.runs_densely = past.runs_densely, .band = std::move(past.band)};
+}
+
 void count_walk(const LiveJobs& live_jobs, int times) {
   count_work(std::chrono::nanoseconds(100 * live_jobs.size() * times));
 }

@@ -226,6 +226,9 @@ class LiveJob {
   std::shared_ptr<const control::Ahead> result_ahead_;
 };
 
+/// Only what the job has shown of its band, so that a plan holds for the rest of the job.
+Circumstances band_of(const LiveJob& live);
+
 using LiveJobs = std::map<JobId, LiveJob>;
 
 /// Counts the work of looking at each job so many times.

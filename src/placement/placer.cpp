@@ -12,7 +12,6 @@
 #include "placement/teams.hpp"
 #include "placement/units.hpp"
 #include "protocol/cost_model.hpp"
-#include "saves/checkpoint_plan.hpp"
 
 namespace adhex::placement {
 namespace {
@@ -33,7 +32,8 @@ std::optional<Plan> quicker_of(std::optional<Plan> favourite, std::optional<Plan
 /// The recomputations of a plan that even all of its nodes' memory leaves so few checkpoints that
 /// it would waste hours. A job that is soon over may recompute as often as it likes. The time is
 /// that of its longest block, so that the verdict does not change with the nodes' load.
-std::optional<double> waste_of(const Plan& plan, const control::Demand& demand) {
+std::optional<double> waste_of(const Plan& plan, const control::Demand& demand,
+                               const Circumstances& past) {
   constexpr double most_recomputations = 50;
   constexpr double long_evaluation = 1800;
   const double once = std::ranges::max(demand.blocks, {}, &control::Weight::seconds).seconds;
@@ -41,7 +41,7 @@ std::optional<double> waste_of(const Plan& plan, const control::Demand& demand) 
   std::vector<Share> shares;
   for (const Candidate& node : plan.nodes)
     shares.push_back({node.memory, any_disk, static_cast<int>(std::ceil(node.threads))});
-  const auto planned = demand.planner().plan(plan.placement.node_of_block, shares);
+  const auto planned = demand.planner(past).plan(plan.placement.node_of_block, shares);
   const double times = planned ? planned->recomputations : 0;
   if (times <= most_recomputations || once * time_factor(times) < long_evaluation)
     return std::nullopt;
@@ -53,16 +53,17 @@ bool would_waste(const Plan& plan, const LiveJob& live) {
   const Position saved = live.progress ? live.progress->position : Position();
   const bool is_last = live.job.kind == JobKind::gradient && saved.phase == Phase::reverse &&
                        saved.beat + 1 >= std::ssize(live.job.problem.beats);
-  return !is_last && waste_of(plan, live.demand);
+  return !is_last && waste_of(plan, live.demand, band_of(live));
 }
 
 /// What it would need instead, if machines like the largest would do.
-std::string advice_against_waste(const control::Demand& demand, const Plan& plan) {
+std::string advice_against_waste(const control::Demand& demand, const Plan& plan,
+                                 const Circumstances& past) {
   const Candidate& largest = *std::ranges::max_element(plan.nodes, {}, &Candidate::memory);
   std::uint64_t enough = 0;
   for (const control::Weight& weight : weights_of(demand, plan.placement))
     enough = std::max(enough, weight.least() + 2 * fewest_checkpoints * weight.per_slot);
-  const auto machines = demand.planner().fewest_machines(
+  const auto machines = demand.planner(past).fewest_machines(
       {largest.memory, any_disk, static_cast<int>(largest.threads)}, 0);
   return fmt::format(
       "Give it {} on each node{}{}", format_bytes(enough),
@@ -180,8 +181,8 @@ std::optional<Plan> Placer::on_its_own(const LiveJob& live, const Occupancy& oth
   };
   // A first deal is compact, so all of a node's blocks are awake at once, and seem to need far more
   // memory than they will after the search.
-  const bool counts_on_band = !live.demand.awake.shares.empty() &&
-                              !saves::circumstances_of(live.progress, false).has_outgrown_band;
+  const bool counts_on_band =
+      !live.demand.awake.shares.empty() && !band_of(live).has_outgrown_a_plan();
   // A job with few blocks needs more machines for their memory than for their threads.
   const std::size_t fewest =
       unit.least >= static_cast<double>(live.demand.blocks.size()) ? unit.machines : 1;
@@ -356,7 +357,7 @@ std::optional<Plan> Placer::better(const LiveJob& live, const Occupancy& others,
 }
 
 std::optional<std::string> never_fits(const Job& job, const control::Demand& demand,
-                                      const Occupancy& occupancy) {
+                                      const Occupancy& occupancy, const Circumstances& past) {
   const std::vector<Candidate> nodes = occupancy.candidates(job, Occupancy::Scope::empty);
   if (nodes.empty()) {
     return fmt::format("no node has the model '{}' in version '{}' with numerics version {}",
@@ -366,11 +367,11 @@ std::optional<std::string> never_fits(const Job& job, const control::Demand& dem
   const std::uint64_t largest = std::ranges::max(nodes, {}, &Candidate::memory).memory;
   if (total.ample <= largest) return outgrows_disks(demand, occupancy);
   const std::optional<Plan> plan = make_plan(demand, nodes, {}, Spread::all);
-  if (const auto times = plan ? waste_of(*plan, demand) : std::nullopt) {
+  if (const auto times = plan ? waste_of(*plan, demand, past) : std::nullopt) {
     return fmt::format(
         "it would compute each step {:.0f} times, as the memory of the {} nodes holds too few "
         "checkpoints. {}",
-        *times + 1, nodes.size(), advice_against_waste(demand, *plan));
+        *times + 1, nodes.size(), advice_against_waste(demand, *plan, past));
   }
   if (plan || total.least() <= largest) return outgrows_disks(demand, occupancy);
   std::uint64_t memory = 0;

@@ -11,7 +11,7 @@ namespace adhex::placement {
 
 /// Why the job could not run even if it had the cluster to itself, if it could not.
 std::optional<std::string> never_fits(const Job& job, const control::Demand& demand,
-                                      const Occupancy& occupancy);
+                                      const Occupancy& occupancy, const Circumstances& past = {});
 
 /// The factor by which a job that has run would compute more by `plan`, for its memory.
 double cramping(const Plan& plan, const LiveJob& live, const Occupancy& others);

@@ -31,10 +31,12 @@ class Margins {
     const double wider = foot > 0 ? foot / usual_foot : 1;
     const double tile = band::tile_side * std::ranges::max(problem_.grid.spacing);
     const double across_tile = std::max(tile - 1, 0.0) / std::ranges::min(speed);
-    const bool takes_trials = job.kind == JobKind::fit && !problem_.signals &&
-                              job.fit.trial_tolerance(problem_.tolerance);
-    lead_ = (takes_trials ? 16 : 37) * wider + across_tile;
-    lag_ = (takes_trials ? 11 : 32) * std::sqrt(wider);
+    const std::optional<double> tolerance = job.fit.trial_tolerance(problem_.tolerance);
+    const bool takes_trials = job.kind == JobKind::fit && !problem_.signals && tolerance;
+    const double of_trials =
+        takes_trials ? model::width_for_trials(problem_, *tolerance).margin : 0;
+    lead_ = (takes_trials ? 33 * of_trials : 37) * wider + across_tile;
+    lag_ = (takes_trials ? 19 * of_trials : 32) * std::sqrt(wider);
     has_fixed_wait_ = !takes_trials;
     slack_ = across_tile;
     if (band_ && band_->peak) {

@@ -24,6 +24,8 @@ constexpr double most_coded_share = 0.45;
 constexpr double coded_share = 0.38;
 /// So many more of a node's cells may be awake than was guessed.
 constexpr double margin = 0.04;
+/// A job that has outgrown its plans until it has this much slack counts on its band no more.
+constexpr double most_slack = 4;
 /// Rounded ghosts have short pasts, and code to small messages. So those pasts get the room that
 /// uncoded messages would need, which is over this share of the most that pasts can take.
 constexpr double share_of_pasts = 0.2;
@@ -46,9 +48,9 @@ struct AwakeShare {
 
 /// Of the blocks at these sorted `places` among all teams'. Teams drift apart, so their peaks may
 /// fall together.
-AwakeShare awake_share(const Awake& awake, std::span<const Weight> blocks,
+AwakeShare awake_share(const Awake& awake, double slack, std::span<const Weight> blocks,
                        std::span<const std::size_t> places) {
-  constexpr double wider = 1.08;
+  const double wider = 1.08 * slack;
   const std::size_t moments = awake.shares.size() / blocks.size();
   std::map<std::size_t, std::vector<double>> teams;
   double tape = 0;
@@ -76,14 +78,15 @@ AwakeShare awake_share(const Awake& awake, std::span<const Weight> blocks,
     share.mean += busiest_beat / awake.phases / tape;
   }
   share.peak = std::min(share.peak, 1.0);
+  if (slack > 1) share.mean = std::min(share.mean, 1.0);
   if (teams.size() > 1) share.course = {};
   return share;
 }
 
-AwakeShare awake_share_of_all(const Awake& awake, std::span<const Weight> blocks) {
+AwakeShare awake_share_of_all(const Awake& awake, double slack, std::span<const Weight> blocks) {
   std::vector<std::size_t> all(blocks.size());
   std::iota(all.begin(), all.end(), 0);
-  return awake_share(awake, blocks, all);
+  return awake_share(awake, slack, blocks, all);
 }
 
 /// As how many of the mean size these segments' checkpoints count on the disks.
@@ -116,24 +119,21 @@ bool is_worth_safety(double recomputations, double fewest) {
   return 1 + recomputations <= price_of_safety * (1 + fewest);
 }
 
-/// A node holds about as much for others as for itself. The disks are fullest as the reverse pass
-/// begins, since the checkpoints go before the result comes. `step` and `checkpoint` are the shares
-/// of their dense sizes. A dense checkpoint is coded too, and that is its margin.
-std::uint64_t checkpoints_on(std::uint64_t disk, const Weight& blocks, const Circumstances& past,
-                             double step, double checkpoint) {
+/// The disks are fullest as the reverse pass begins, since the checkpoints go before the result
+/// comes. `step` and `checkpoint` are the shares of their dense sizes. A dense checkpoint is coded
+/// too, and that is its margin.
+std::uint64_t checkpoints_in(std::uint64_t room, const Weight& blocks, double step,
+                             double checkpoint) {
   if (blocks.per_slot == 0) return most_checkpoints;
-  const std::uint64_t other =
-      less(blocks.disk_of_rest, past.saved_registers * blocks.cells * sizeof(double)) +
-      scaled(blocks.disk_of_steps, step);
-  return past.saved_checkpoints + less(disk / 2, other) / scaled(blocks.per_slot, checkpoint);
+  return less(room, scaled(blocks.disk_of_steps, step)) / scaled(blocks.per_slot, checkpoint);
 }
 
 /// A saved step is never given up, so its chain must leave room for the result, which is smaller
 /// than a step. The chain's last change may pass its limit by the gradient's size.
-std::uint64_t chain_on(std::uint64_t disk, const Weight& blocks) {
+std::uint64_t chain_in(std::uint64_t room, const Weight& blocks) {
   if (blocks.bases == 0) return 0;
-  const std::uint64_t room = less(disk / 2, blocks.disk_of_steps + blocks.disk_of_rest);
-  return std::min(less(room / blocks.bases, 1), schedule::longest_chain);
+  return std::min(less(less(room, blocks.disk_of_steps) / blocks.bases, 1),
+                  schedule::longest_chain);
 }
 
 /// Checkpoints that no disk gets are cheap, so a large tape is then cut to half its length.
@@ -177,7 +177,13 @@ PlanTerms plan_terms(const Job& job) {
           .can_save = job.resources.save_every != 0,
           .sleeps = job.problem.sleeps,
           .checkpoint_share = checkpoint_share(job),
-          .memory_per_node = job.resources.memory_per_node};
+          .memory_per_node = job.resources.memory_per_node,
+          .registers =
+              job.kind == JobKind::fit ? fit::count_registers(job.fit) : fit::RegisterCounts()};
+}
+
+bool is_revised(const PlanTerms& terms) {
+  return terms.kind == JobKind::fit && terms.segments.rounds <= most_rounds_planned_at_once;
 }
 
 double time_factor(double recomputations) {
@@ -193,7 +199,34 @@ double CheckpointPlanner::Plan::time() const {
 double CheckpointPlanner::coded(double share) const {
   const Weight& blocks = blocks_.front();
   const double first_two = 2.0 * sizeof(double) * static_cast<double>(blocks.cells);
-  return std::lerp(1.0, share, std::min(first_two / static_cast<double>(blocks.per_slot + 1), 1.0));
+  return std::lerp(1.0, std::min(share * slack(), 1.0),
+                   std::min(first_two / static_cast<double>(blocks.per_slot + 1), 1.0));
+}
+
+const Awake& CheckpointPlanner::awake() const {
+  const Awake& seen = circumstances_.band.awake;
+  return seen.shares.empty() ? guess_ : seen;
+}
+
+std::optional<int> CheckpointPlanner::evaluations() const {
+  return is_revised(terms_) ? circumstances_.evaluations : std::nullopt;
+}
+
+bool CheckpointPlanner::has_band() const {
+  return terms_.sleeps && terms_.kind != JobKind::verify && !circumstances_.runs_densely &&
+         slack() < most_slack;
+}
+
+std::uint64_t CheckpointPlanner::most_saved() const {
+  const auto& manner = circumstances_.manner;
+  return manner ? std::min<std::uint64_t>(manner->depth, most_checkpoints) : most_checkpoints;
+}
+
+/// A node holds about as much for others as for itself.
+std::uint64_t CheckpointPlanner::room_on(std::uint64_t disk, const Weight& blocks) const {
+  const std::uint64_t spared =
+      circumstances_.saved_registers + terms_.registers.unsaved(evaluations());
+  return less(disk / 2, less(blocks.disk_of_rest, spared * blocks.cells * sizeof(double)));
 }
 
 /// A node's blocks.
@@ -242,26 +275,33 @@ schedule::Budget CheckpointPlanner::budget_of(const Load& load, const Share& sha
   const bool all_at_once = !is_tight || spare / spare_over_saves >= others;
   const std::uint64_t beside_one = all_at_once ? others : spare / spare_over_saves;
   const bool has_bases = !is_tight || spare / spare_over_bases >= needs.bases;
-  const AwakeShare& awake = load.awake;
+  const AwakeShare& band = load.awake;
   schedule::Budget budget{.per_slot = needs.per_slot,
                           .per_taped_round = needs.per_taped_round,
                           .saves = {needs.save, all_at_once ? UINT64_MAX : beside_one},
                           .codes_ghosts = reliance != Reliance::none_and_uncoded,
-                          .chain = has_bases ? chain_on(share.disk, needs) : 0,
+                          .chain = has_bases ? chain_in(room_on(share.disk, needs), needs) : 0,
                           .is_tight = is_tight};
   std::uint64_t pasts = load.has_neighbours && budget.codes_ghosts ? needs.pasts : 0;
   if (counts_on_band(reliance)) {
     const double of_mean =
-        guess_.shares.empty() ? terms_.checkpoint_share : coded(coded_share) * awake.mean;
+        awake().shares.empty() ? terms_.checkpoint_share * slack() : coded(coded_share) * band.mean;
     const double checkpoint =
-        reliance == Reliance::peak ? coded(most_coded_share) * awake.peak : of_mean;
+        reliance == Reliance::peak ? coded(most_coded_share) * band.peak : of_mean;
     const std::uint64_t for_messages = scaled(needs.pasts, share_of_pasts);
-    pasts = less(scaled(pasts, coded(share_of_pasts) * awake.peak), for_messages);
-    budget.savings = {awake.peak, std::min(checkpoint, 1.0), for_messages + pasts};
+    pasts = less(scaled(pasts, coded(share_of_pasts) * band.peak), for_messages);
+    budget.savings = {band.peak, std::min(checkpoint, 1.0), for_messages + pasts};
   }
   const std::uint64_t bases = budget.chain > 0 ? needs.bases : 0;
-  budget.bytes =
-      less(memory, needs.fixed - needs.passing() + needs.passing(beside_one) + pasts + bases);
+  const std::uint64_t rest =
+      less(memory, needs.fixed - needs.passing() + needs.passing(beside_one) + bases);
+  budget.bytes = less(rest, pasts);
+  const std::uint64_t of_one_round = needs.per_slot + needs.per_taped_round;
+  if (!is_tight || budget.bytes < of_one_round) return budget;
+  // The pairs take their memory back, so there must be a later plan that does without it.
+  const bool has_later_plan = rest >= needs.pasts + of_one_round;
+  const int idle = terms_.registers.absent(has_later_plan ? evaluations() : std::nullopt);
+  budget.lent = idle * needs.cells * sizeof(double);
   return budget;
 }
 
@@ -273,10 +313,10 @@ std::pair<double, double> CheckpointPlanner::sizes_on_disks(Reliance reliance) c
   constexpr double of_two_steps = 0.6;
   if (!counts_on_band(reliance)) return {1, dense_with_margin};
   const double share = terms_.checkpoint_share;
-  if (guess_.shares.empty()) return {share, share < 1 ? 0.6 * share : dense_with_margin};
-  const AwakeShare awake = awake_share_of_all(guess_, blocks_);
-  const double sampled = reliance == Reliance::peak ? awake.peak : awake.mean - margin;
-  return {of_two_steps * awake.peak, coded(coded_share) * std::max(sampled, margin)};
+  if (awake().shares.empty()) return {share, share < 1 ? 0.6 * share : dense_with_margin};
+  const AwakeShare all = awake_share_of_all(awake(), slack(), blocks_);
+  const double sampled = reliance == Reliance::peak ? all.peak : all.mean - margin;
+  return {of_two_steps * all.peak, coded(coded_share) * std::max(sampled, margin)};
 }
 
 schedule::Limits CheckpointPlanner::limits_of(std::span<const Load> loads,
@@ -287,14 +327,16 @@ schedule::Limits CheckpointPlanner::limits_of(std::span<const Load> loads,
     limits.preferred = unsaved_segments(terms_, loads.front().weight.per_taped_round);
   std::uint64_t checkpoints = saves() ? most_checkpoints : terms_.segments.rounds;
   // It saves if a second machine joins.
-  if (terms_.can_save) checkpoints = std::min(checkpoints, most_checkpoints);
+  if (terms_.can_save) checkpoints = std::min(checkpoints, most_saved());
   const auto [step, checkpoint] = sizes_on_disks(reliance);
   for (std::size_t node = 0; node < loads.size(); ++node) {
     const Share& share = shares[node];
     limits.budgets.push_back(budget_of(loads[node], share, reliance));
     if (!saves()) continue;
-    checkpoints = std::min(checkpoints, checkpoints_on(share.disk, loads[node].weight,
-                                                       circumstances_, step, checkpoint));
+    const Weight& blocks = loads[node].weight;
+    checkpoints = std::min(
+        checkpoints, circumstances_.saved_checkpoints +
+                         checkpoints_in(room_on(share.disk, blocks), blocks, step, checkpoint));
   }
   limits.most_checkpoints = static_cast<int>(std::max(checkpoints, fewest_checkpoints));
   return limits;
@@ -309,7 +351,8 @@ bool CheckpointPlanner::suits(Reliance reliance, const schedule::Shape& shape) {
 
 /// If that costs little, the plan still fits once the other nodes have taken over any one's blocks.
 /// Otherwise a loss leaves fewer slots for each stretch between two saved checkpoints, so none
-/// should be long.
+/// should be long. Nor should it in any job that saves, since none is made while a stretch is
+/// recomputed.
 std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_with(
     Reliance reliance, std::span<const Load> loads, std::span<const Share> shares) const {
   const schedule::Limits limits = limits_of(loads, shares, reliance);
@@ -335,13 +378,10 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_with(
     after_a_loss.budgets.push_back(crowded.with_savings());
   }
   const std::optional<schedule::Shape> safe = schedule::choose_shape(after_a_loss);
-  if (safe && suits(reliance, *safe) &&
-      is_worth_safety(recomputations(*safe), recomputations(*tight))) {
-    plan.shape = *safe;
-  } else {
-    plan.shape = *tight;
-    plan.shape.spread = true;
-  }
+  const bool is_safe = safe && suits(reliance, *safe) &&
+                       is_worth_safety(recomputations(*safe), recomputations(*tight));
+  plan.shape = is_safe ? *safe : *tight;
+  plan.shape.spread = !is_safe || saves();
   plan.recomputations = recomputations(plan.shape);
   return plan;
 }
@@ -357,19 +397,19 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::tapered_plan(
   };
   const auto is_unknown = [](const Load& load) { return load.awake.course.shares.empty(); };
   if (std::ranges::any_of(loads, is_unknown)) return std::nullopt;
-  const AwakeShare all = awake_share_of_all(guess_, blocks_);
+  const AwakeShare all = awake_share_of_all(awake(), slack(), blocks_);
   schedule::Limits limits = limits_of(loads, shares, Reliance::mean);
   const int rounds = limits.preferred.rounds;
   for (const auto [fill, most_shortening] : {Try{0.8, 2}, Try{0.9, 3}, Try{1, 4}}) {
     limits.rooms.clear();
     for (std::size_t node = 0; const schedule::Budget& budget : limits.budgets) {
-      limits.rooms.push_back({fill * static_cast<double>(budget.bytes),
+      limits.rooms.push_back({fill * static_cast<double>(budget.in_beat()),
                               static_cast<double>(budget.per_taped_round),
                               coded(most_coded_share) * static_cast<double>(budget.per_slot),
                               loads[node++].awake.course});
     }
     const std::optional<schedule::Shape> shape = schedule::choose_shape(limits);
-    if (!shape || std::cmp_greater(shape->slots, most_checkpoints)) continue;
+    if (!shape || std::cmp_greater(shape->slots, most_saved())) continue;
     if (shape->slots < most_shortening * limits.preferred.count(0, rounds) &&
         mean_checkpoints(shape->segments, all) <= limits.most_checkpoints)
       return Plan{*shape, limits, limits.budgets, 1};
@@ -385,30 +425,36 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_as_given(
     return least_of(load.weight) <= share.memory;
   };
   if (!std::ranges::equal(loads, shares, fits)) return std::nullopt;
+  const auto& manner = circumstances_.manner;
+  if (manner && !manner->codes_ghosts) return plan_with(Reliance::none_and_uncoded, loads, shares);
   std::optional<Plan> dense = plan_with(Reliance::none, loads, shares);
   if (dense && dense->recomputations <= 1) return dense;
-  std::optional<Plan> uncoded = plan_with(Reliance::none_and_uncoded, loads, shares);
+  std::optional<Plan> uncoded =
+      manner ? std::nullopt : plan_with(Reliance::none_and_uncoded, loads, shares);
   const auto pays = [&](double fewer) {
     return fewer <= 1 || !is_worth_safety(dense->recomputations, fewer);
   };
   if (!dense || (uncoded && pays(uncoded->recomputations))) dense = std::move(uncoded);
-  if (!dense || !has_band() || circumstances_.has_outgrown_band) return dense;
-  for (Load& load : loads) load.awake = awake_share(guess_, blocks_, load.places);
+  if ((!dense && !manner) || !has_band()) return dense;
+  const double densely = dense ? dense->recomputations : INFINITY;
+  for (Load& load : loads) load.awake = awake_share(awake(), slack(), blocks_, load.places);
   std::optional<Plan> by_mean = plan_with(Reliance::mean, loads, shares);
   if (by_mean && by_mean->recomputations <= 1) return by_mean;
   if (std::optional<Plan> tapered = tapered_plan(loads, shares)) return tapered;
-  if (by_mean && by_mean->recomputations < dense->recomputations) return by_mean;
-  if (guess_.shares.empty()) return dense;
+  if (by_mean && by_mean->recomputations < densely) return by_mean;
+  if (awake().shares.empty()) return dense;
   std::optional<Plan> by_peak = plan_with(Reliance::peak, loads, shares);
-  if (by_peak && !is_worth_safety(dense->recomputations, by_peak->recomputations)) return by_peak;
+  if (by_peak && !is_worth_safety(densely, by_peak->recomputations)) return by_peak;
   return dense;
 }
 
 std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan(
     std::span<const std::uint32_t> node_of_block, std::span<const Share> shares) const {
-  std::optional<Plan> roomy = plan_as_given(node_of_block, shares);
+  const auto& manner = circumstances_.manner;
+  std::optional<Plan> roomy =
+      manner && manner->is_lean ? std::nullopt : plan_as_given(node_of_block, shares);
   const Weight& block = blocks_.front();
-  if ((roomy && roomy->time() <= price_of_lean) ||
+  if ((manner && !manner->is_lean) || (roomy && roomy->time() <= price_of_lean) ||
       block.spared_if_lean + block.spared_per_round == 0)
     return roomy;
   std::vector<Weight> blocks(blocks_.begin(), blocks_.end());
@@ -439,7 +485,7 @@ std::optional<CheckpointPlanner::Plan> CheckpointPlanner::plan_on(std::size_t ma
                                                                   const Share& machine) const {
   machines = std::min(machines, blocks_.size());
   std::vector<std::uint32_t> node_of_block(blocks_.size());
-  for (std::size_t turn = 0; const std::size_t block : by_time_awake(guess_, blocks_.size()))
+  for (std::size_t turn = 0; const std::size_t block : by_time_awake(awake(), blocks_.size()))
     node_of_block[block] = static_cast<std::uint32_t>(turn++ % machines);
   std::vector<Share> shares;
   for (const Load& load : loads_of(node_of_block, machines)) {

@@ -2,13 +2,15 @@
 // its plan, and the leader and `check` ask it what a driver would do. It needs no model, and
 // nothing here changes a bit of the result.
 //
-// It counts on sleeping tiles only as far as that saves recomputation: see Reliance.
+// It counts on sleeping tiles only as far as that saves recomputation: see Reliance. It goes by a
+// guess of them only until a forward pass has shown them: see BandSeen.
 #pragma once
 
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "fit/register_counts.hpp"
 #include "protocol/assignment.hpp"
 #include "protocol/awake.hpp"
 #include "protocol/footprint.hpp"
@@ -21,6 +23,8 @@ namespace adhex {
 inline constexpr std::uint64_t fewest_checkpoints = 4;
 /// Large jobs leave one part in so many of a node's memory for small ones.
 inline constexpr std::uint64_t headroom_divisor = 10;
+/// A plan of up to so many rounds is quick to make.
+inline constexpr int most_rounds_planned_at_once = 20'000;
 /// A Share::disk that sets no limit.
 inline constexpr std::uint64_t any_disk = std::uint64_t{1} << 50;
 
@@ -53,17 +57,42 @@ struct PlanTerms {
   bool sleeps = false;
   double checkpoint_share = 1;
   std::optional<std::uint64_t> memory_per_node;
-  ADHEX_FIELDS(kind, segments, save_every, can_save, sleeps, checkpoint_share, memory_per_node)
+  fit::RegisterCounts registers;  ///< The blocks' weights have them all.
+  ADHEX_FIELDS(kind, segments, save_every, can_save, sleeps, checkpoint_share, memory_per_node,
+               registers)
 };
 PlanTerms plan_terms(const Job& job);
+/// Whether each evaluation gets a plan of its own, where memory is tight.
+bool is_revised(const PlanTerms& terms);
+
+/// What a job's forward passes and overruns have shown of its band.
+struct BandSeen {
+  Awake awake;  ///< If it is empty, the guess stands.
+  /// A factor on all sizes that rest on the band. It grows whenever a plan is outgrown.
+  double slack = 1;
+  ADHEX_FIELDS(awake, slack)
+  bool operator==(const BandSeen&) const = default;
+};
 
 /// What it depends on of the cluster, and of the job's past.
 struct Circumstances {
   bool single_machine = false;
   bool has_archive = false;
-  bool has_outgrown_band = false;       ///< A plan that counted on sleeping tiles ran out of room.
+  bool runs_densely = false;            ///< Some beat has all tiles awake, though the job sleeps.
   std::uint64_t saved_checkpoints = 0;  ///< The disks have these items of its last save already.
   std::uint64_t saved_registers = 0;
+  BandSeen band;
+  std::optional<int> evaluations;  ///< Those that have ended. Without, the plan holds for all.
+
+  /// What an epoch's later plans must keep of its first.
+  struct Manner {
+    bool is_lean;
+    bool codes_ghosts;
+    int depth;  ///< At the most.
+  };
+  std::optional<Manner> manner;
+
+  bool has_outgrown_a_plan() const { return runs_densely || band.slack > 1; }
 };
 
 class CheckpointPlanner {
@@ -83,9 +112,10 @@ class CheckpointPlanner {
   /// It refers to its arguments. `guess` is the job's guess_awake().
   CheckpointPlanner(const PlanTerms& terms, std::span<const Weight> blocks, const Awake& guess,
                     Circumstances circumstances = {})
-      : terms_(terms), blocks_(blocks), guess_(guess), circumstances_(circumstances) {}
+      : terms_(terms), blocks_(blocks), guess_(guess), circumstances_(std::move(circumstances)) {}
 
-  /// With all teams' blocks on these nodes. Nothing if a share lacks its blocks' least memory.
+  /// With all teams' blocks on these nodes. Nothing if a share lacks its blocks' least memory, or
+  /// if no plan has the Manner that is asked for.
   std::optional<Plan> plan(std::span<const std::uint32_t> node_of_block,
                            std::span<const Share> shares) const;
   /// An evaluation's time by that plan, over its time with ample memory and disks. It is 1 if
@@ -129,8 +159,14 @@ class CheckpointPlanner {
   /// With the kernel as `blocks_` have it.
   std::optional<Plan> plan_as_given(std::span<const std::uint32_t> node_of_block,
                                     std::span<const Share> shares) const;
+  /// What is left of a node's disk, for one copy of its blocks' steps and checkpoints.
+  std::uint64_t room_on(std::uint64_t disk, const Weight& blocks) const;
   double coded(double share) const;
-  bool has_band() const { return terms_.sleeps && terms_.kind != JobKind::verify; }
+  const Awake& awake() const;
+  double slack() const { return circumstances_.band.slack; }
+  std::optional<int> evaluations() const;
+  bool has_band() const;
+  std::uint64_t most_saved() const;
   bool saves() const { return terms_.can_save && !circumstances_.single_machine; }
 
   const PlanTerms& terms_;

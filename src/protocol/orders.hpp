@@ -37,8 +37,9 @@ struct Stage {
   std::uint32_t number = 0;     ///< From 1.
   std::vector<sweep::Ops> ops;  ///< For each team.
   int first_tick = 0;
-  Position position;  ///< Without the step.
-  ADHEX_FIELDS(number, ops, first_tick, position)
+  Position position;                      ///< Without the step.
+  std::vector<schedule::Budget> budgets;  ///< If there are any, they replace those of the Setup.
+  ADHEX_FIELDS(number, ops, first_tick, position, budgets)
 };
 
 struct Order {

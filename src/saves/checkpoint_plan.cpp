@@ -49,9 +49,12 @@ std::vector<int> checkpoints_in(const Manifest& manifest) {
 }  // namespace
 
 Circumstances circumstances_of(const std::optional<Progress>& progress, bool single_machine) {
-  Circumstances circumstances{.single_machine = single_machine};
+  Circumstances circumstances{.single_machine = single_machine, .evaluations = 0};
   if (!progress) return circumstances;
-  circumstances.has_outgrown_band = decode_state(progress->state).has_large_checkpoints;
+  JobState state = decode_state(progress->state);
+  circumstances.runs_densely = state.runs_densely;
+  circumstances.band = std::move(state.band);
+  circumstances.evaluations = state.evaluations;
   for (const ItemId& id : progress->manifest.items) {
     const auto item = sweep::Item::named(id.name);
     circumstances.saved_checkpoints += item.kind == sweep::Item::Kind::state ? 1 : 0;
@@ -61,17 +64,20 @@ Circumstances circumstances_of(const std::optional<Progress>& progress, bool sin
 }
 
 CheckpointPlan::CheckpointPlan(const Assignment& assignment)
-    : problem_(assignment.job.problem),
+    : assignment_(assignment),
+      problem_(assignment.job.problem),
+      terms_(plan_terms(assignment.job)),
+      blocks_(block_weights(assignment.job, footprints(assignment.job))),
+      circumstances_(circumstances_of(assignment.progress, assignment.single_machine)),
       teams_(assignment.placement.teams(problem_.blocks.size())),
       can_save_(assignment.job.resources.save_every != 0),
       saves_(can_save_ && !assignment.single_machine) {
   for (const model::BlockInfo& block : problem_.blocks) cells_ += block.cells * teams_;
   const Job& job = assignment.job;
   const Placement& placement = assignment.placement;
-  const std::vector<Weight> blocks = block_weights(job, footprints(job));
   std::vector<Weight> nodes(placement.nodes.size());
   for (std::size_t place = 0; place < placement.node_of_block.size(); ++place)
-    nodes[placement.node_of_block[place]] += blocks[place % blocks.size()];
+    nodes[placement.node_of_block[place]] += blocks_[place % blocks_.size()];
   for (std::size_t node = 0; node < nodes.size(); ++node) {
     const std::uint64_t memory = assignment.shares[node].memory;
     if (memory < nodes[node].least()) {
@@ -80,16 +86,17 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
     }
     largest_state_ = std::max(largest_state_, nodes[node].per_slot);
   }
-  Circumstances circumstances = circumstances_of(assignment.progress, assignment.single_machine);
-  circumstances.has_archive = assignment.archive_period.has_value();
-  const auto plan_by = [&](const Awake& guess) {
-    return CheckpointPlanner(plan_terms(job), blocks, guess, circumstances)
-        .plan(placement.node_of_block, assignment.shares)
-        .value();
-  };
+  circumstances_.has_archive = assignment.archive_period.has_value();
   // The guess takes time, and a job with ample room has no use for it.
-  CheckpointPlanner::Plan plan = plan_by({});
-  if (plan.time() > 1 || plan.budgets.front().savings.any()) plan = plan_by(guess_awake(job));
+  CheckpointPlanner::Plan plan = choose().value();
+  const auto rests_on_more = [](const schedule::Budget& budget) {
+    return budget.savings.any() || budget.lent > 0;
+  };
+  if (plan.time() > 1 || circumstances_.has_outgrown_a_plan() ||
+      std::ranges::any_of(plan.budgets, rests_on_more)) {
+    guess_ = circumstances_.band.awake.shares.empty() ? guess_awake(job) : Awake();
+    plan = choose().value();
+  }
   budgets_ = plan.budgets;
   whole_ = {plan.shape};
   const JobState saved = decode_state(assignment.progress ? assignment.progress->state : Bytes());
@@ -111,9 +118,31 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
     limits.most_checkpoints = std::max(limits.most_checkpoints, beats.depth);
     rest = schedule_of(schedule::choose_shape(limits, rest.from).value(), rest.from);
   }
+  // The names of the epoch's pieces are as long as the deepest plan's records allow.
+  if (is_tight() && is_revised(terms_))
+    circumstances_.manner = {plan.is_lean(), budgets_.front().codes_ghosts, 2 * depth()};
+}
+
+std::optional<CheckpointPlanner::Plan> CheckpointPlan::choose() const {
+  const Awake none;
+  return CheckpointPlanner(terms_, blocks_, guess_ ? *guess_ : none, circumstances_)
+      .plan(assignment_.placement.node_of_block, assignment_.shares);
+}
+
+bool CheckpointPlan::revise(const BandNotes& band, int evaluations) {
+  if (!circumstances_.manner) return false;
+  circumstances_.band = band.seen();
+  circumstances_.runs_densely = band.runs_densely();
+  circumstances_.evaluations = evaluations;
+  const std::optional<CheckpointPlanner::Plan> plan = choose();
+  if (!plan) return false;
+  budgets_ = plan->budgets;
+  whole_ = schedule_of(plan->shape);
+  return true;
 }
 
 int CheckpointPlan::depth() const {
+  if (circumstances_.manner) return circumstances_.manner->depth;
   int most = whole_.shape.depth;
   for (const Rest& rest : rests_) most = std::max(most, rest.schedule.shape.depth);
   return most;

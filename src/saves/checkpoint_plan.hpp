@@ -8,6 +8,7 @@
 #include "protocol/assignment.hpp"
 #include "protocol/checkpoint_planner.hpp"
 #include "protocol/cost_model.hpp"
+#include "saves/band_notes.hpp"
 
 namespace adhex::saves {
 
@@ -26,13 +27,21 @@ class CheckpointPlan {
     Schedule schedule;
   };
 
-  /// Throws a refusal, with the numbers, if some node's blocks can't fit its memory.
+  /// Throws a refusal, with the numbers, if some node's blocks can't fit its memory. The
+  /// assignment must outlive it.
   explicit CheckpointPlan(const Assignment& assignment);
 
+  /// Between two evaluations of a fit, plans the next. It says whether it has, since a plan with
+  /// ample memory stays.
+  bool revise(const BandNotes& band, int evaluations);
+
+  const Circumstances& circumstances() const { return circumstances_; }
+  /// Whether memory or disks are so short that the band matters to it.
+  bool is_tight() const { return guess_.has_value(); }
   const Schedule& whole() const { return whole_; }
   /// What is left of the beats that go on from a saved step, in their order.
   const std::vector<Rest>& rests() const { return rests_; }
-  /// The most checkpoints that any of them saves.
+  /// The most checkpoints that any of them saves, or that a revised one may.
   int depth() const;
 
   const std::vector<schedule::Budget>& budgets() const { return budgets_; }
@@ -55,7 +64,14 @@ class CheckpointPlan {
   Position at_tick(Position beat, int tick) const;
 
  private:
+  std::optional<CheckpointPlanner::Plan> choose() const;
+
+  const Assignment& assignment_;
   const model::Problem& problem_;
+  PlanTerms terms_;
+  std::vector<Weight> blocks_;
+  Circumstances circumstances_;
+  std::optional<Awake> guess_;
   int teams_;
   std::uint64_t cells_ = 0;  ///< Of all teams.
   std::uint64_t largest_state_ = 0;

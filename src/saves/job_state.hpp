@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/band/width.hpp"
+#include "protocol/checkpoint_planner.hpp"
 #include "protocol/outcome.hpp"
 #include "saves/fit_state.hpp"
 #include "schedule/segments.hpp"
@@ -49,8 +50,8 @@ struct JobState {
   EvaluationState evaluation;
   Effort earlier_effort;                       ///< Of the epochs before the one that saved this.
   std::optional<schedule::Segments> segments;  ///< Of the beat that was saved.
-  int depth = 0;                       ///< How many checkpoints its saves were planned to hold.
-  bool has_large_checkpoints = false;  ///< They have outgrown a plan that counted on the band.
+  int depth = 0;              ///< How many checkpoints its saves were planned to hold.
+  bool runs_densely = false;  ///< A dense beat has outgrown a plan that counted on the band.
   Standing standing;  ///< Of the epoch that saved this. A leader that is lost takes its own along.
   LeftOut left_out;
   FitState fit;
@@ -62,9 +63,10 @@ struct JobState {
   bool repeats_wider = false;
   std::uint32_t other_reruns = 0;          ///< As in the Outcome.
   std::vector<model::Estimate> estimates;  ///< Likewise.
-  ADHEX_FIELDS(evaluations, receipt, evaluation, earlier_effort, segments, depth,
-               has_large_checkpoints, standing, left_out, fit, verification, dense_reruns,
-               repeats_densely, repeats_wider, other_reruns, estimates)
+  BandSeen band;
+  ADHEX_FIELDS(evaluations, receipt, evaluation, earlier_effort, segments, depth, runs_densely,
+               standing, left_out, fit, verification, dense_reruns, repeats_densely, repeats_wider,
+               other_reruns, estimates, band)
 };
 
 Bytes encode_state(const JobState& state);

@@ -58,10 +58,9 @@ struct EarlierState {
   std::optional<EarlierContest> contest;
   std::optional<LostSite> lost_site;
   ADHEX_FIELDS(now.evaluations, now.receipt, optimiser, now.evaluation, now.earlier_effort,
-               now.left_out.set_aside, now.segments, now.depth, now.dense_reruns,
-               now.has_large_checkpoints, now.standing, ending, at_guess, now.repeats_densely,
-               contest, now.verification, now.fit.coarse_evaluations, lost_site, now.repeats_wider,
-               now.left_out.offset_gaps)
+               now.left_out.set_aside, now.segments, now.depth, now.dense_reruns, now.runs_densely,
+               now.standing, ending, at_guess, now.repeats_densely, contest, now.verification,
+               now.fit.coarse_evaluations, lost_site, now.repeats_wider, now.left_out.offset_gaps)
 };
 
 /// Only the first sentence said anything that later phases need.

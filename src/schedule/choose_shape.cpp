@@ -77,7 +77,7 @@ Budget Budget::with_savings() const {
   const auto scaled = [](std::uint64_t dense, double share) {
     return static_cast<std::uint64_t>(std::ceil(static_cast<double>(dense) * share));
   };
-  return {bytes, scaled(per_slot, savings.checkpoint), scaled(per_taped_round, savings.tape)};
+  return {in_beat(), scaled(per_slot, savings.checkpoint), scaled(per_taped_round, savings.tape)};
 }
 
 /// A resumed beat never computes more than the rest of a new one's schedule.

@@ -45,15 +45,18 @@ struct Budget {
   /// A gradient is saved as a chain of changes, until that has so many times its size. With 0, no
   /// memory is kept for its base.
   std::uint64_t chain = longest_chain;
-  bool is_tight = false;  ///< If so, what follows a beat needs the memory of its tape.
-  bool is_lean = false;   ///< See Stepper::set_lean().
+  bool is_tight = false;   ///< If so, what follows a beat needs the memory of its tape.
+  bool is_lean = false;    ///< See Stepper::set_lean().
+  std::uint64_t lent = 0;  ///< Beside `bytes`, but only during a beat on the job's own grid.
   ADHEX_FIELDS(bytes, per_slot, per_taped_round, savings, saves, codes_ghosts, chain, is_tight,
-               is_lean)
+               is_lean, lent)
 
+  std::uint64_t in_beat() const { return bytes + lent; }
+  /// As a beat has it, with nothing left to save or to lend.
   Budget with_savings() const;
   /// What is left when all its blocks have reserved so many rounds of tape.
   std::uint64_t beside_tape(int rounds) const {
-    return bytes - std::min(bytes, rounds * per_taped_round);
+    return in_beat() - std::min(in_beat(), rounds * per_taped_round);
   }
 };
 

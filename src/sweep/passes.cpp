@@ -92,7 +92,7 @@ Routine Passes::forward(Forward op) {
 
 void Passes::start_beat(Forward op) {
   guard_.begin(Pass::forward);
-  in_reverse_ = blew_up_ = false;
+  in_reverse_ = blew_up_ = is_outgrown_ = false;
   op_ = std::move(op);
   ghosts_.set_beat(op_.beat);
   ghosts_.forget_weights();
@@ -125,6 +125,7 @@ void Passes::drop_beat() {
   beat_.checkpoints.clear();
   midpoints_.reset(false);
   stepper_.tape().clear();
+  if (context_.budget.lent > 0) release_tape();
 }
 
 void Passes::reserve_tape() {
@@ -134,7 +135,7 @@ void Passes::reserve_tape() {
     context_.tape_pool->set_limit({.bytes = node.bytes / 4 * 3, .is_enforced = op_.may_outgrow});
     stepper_.tape().draw_on(context_.tape_pool);
   } else if (problem_.sleeps) {
-    context_.tape_pool->set_limit({.bytes = node.bytes + node.savings.pasts,
+    context_.tape_pool->set_limit({.bytes = node.in_beat() + node.savings.pasts,
                                    .is_enforced = node.savings.any(),
                                    .reserved = rounds * node.per_taped_round});
     stepper_.tape().draw_on(context_.tape_pool);
@@ -180,8 +181,12 @@ std::uint64_t Passes::stored_bytes() const {
 /// A dense plan has set aside the most that the pasts can take.
 void Passes::count_memory() {
   const std::uint64_t pasts = context_.budget.savings.any() ? ghosts_.bytes_of_pasts() : 0;
-  stepper_.tape().hold_beside(stored_bytes() + midpoints_.bytes() + ghosts_.cache().bytes() +
-                              pasts);
+  try {
+    stepper_.tape().hold_beside(stored_bytes() + midpoints_.bytes() + ghosts_.cache().bytes() +
+                                pasts);
+  } catch (const model::Outgrown&) {
+    if (!outgrows_later()) throw;
+  }
 }
 
 /// The tape of the busiest moment then has the room of all later checkpoints.
@@ -206,7 +211,7 @@ void Passes::share_memory() {
     };
     const std::uint64_t tape = std::max(shape.segments.length * planned.per_taped_round,
                                         context_.tape_pool->most_expected());
-    const std::uint64_t room = own_part(node.bytes - std::min(node.bytes, tape));
+    const std::uint64_t room = own_part(planned.bytes - std::min(planned.bytes, tape));
     const int segments = shape.segments.count(0, shape.segments.rounds);
     const int later = op_.from.tick > 0 ? shape.slots : std::max(segments - shape.slots, 1);
     std::uint64_t taken =
@@ -290,7 +295,8 @@ Routine Passes::first_sweep(int first, int end) {
   }
   for (int round = first; round < end; context_.tick = ++round) {
     if (!action_ || action_->first == action_->end) co_await next_rounds();
-    if (round > op_.from.tick && saver_.is_due(round)) {
+    if (is_outgrown_ && cursor_) keep_nothing_from(round);
+    if (round > op_.from.tick && !is_outgrown_ && saver_.is_due(round)) {
       context_.timed(&Spent::computing, [&] { stepper_.complete_samples(beat_.samples); });
       beat_.samples_parity ^= stepper_.take_completions();
       Saver::Checkpoints checkpoints(1, {round, round});
@@ -351,7 +357,7 @@ void Passes::advance(std::vector<Sample>* samples) {
   }
   context_.timed(samples != nullptr ? &Spent::computing : &Spent::recomputing, [&] {
     const std::size_t sampled = beat_.samples.size();
-    stepper_.advance(steps, taped, samples);
+    step_round(steps, taped, samples);
     beat_.samples_parity ^= parity_from(sampled, beat_.samples);
     beat_.samples_parity ^= stepper_.take_completions();
     const int end = round + 1;
@@ -366,6 +372,27 @@ void Passes::advance(std::vector<Sample>* samples) {
   });
   taped_rounds_ += taped == model::Taped::yes ? 1 : 0;
   count(samples != nullptr ? Pass::forward : Pass::recomputation, round);
+}
+
+void Passes::step_round(model::Round steps, model::Taped taped, std::vector<Sample>* samples) {
+  try {
+    stepper_.advance(steps, taped, samples);
+  } catch (const model::Outgrown&) {
+    if (!outgrows_later()) throw;
+    stepper_.advance(steps, model::Taped::no, samples);
+  }
+}
+
+bool Passes::outgrows_later() {
+  return is_outgrown_ = !in_reverse_ && !op_.coarse && !op_.dense && op_.phases > 0;
+}
+
+void Passes::keep_nothing_from(int round) {
+  drop_beat();
+  ghosts_.cache().close();
+  ghosts_.cache().set_room(0);
+  cursor_.reset();
+  action_ = {Kind::advance, round, problem_.rounds()};
 }
 
 Routine Passes::tangent(Forward op, const InTransit& direction, Values& change) {

@@ -89,6 +89,12 @@ class Passes {
   void advance_first();
   Routine begin_recomputing();
   Routine recompute();
+  void step_round(model::Round steps, model::Taped taped, std::vector<model::Sample>* samples);
+  /// Takes the news that memory has run out. A first sweep then goes on to its end, keeping and
+  /// saving nothing, so that the next plan can rest on the tiles that woke. It says whether that is
+  /// so, and reverse() then throws Outgrown.
+  bool outgrows_later();
+  void keep_nothing_from(int round);
   /// Whether the state of the next round of `action_` is needed to round its adjoint.
   bool weighs() const;
   /// A vector's owned cells in the tiles that the reverse pass takes in `round`.
@@ -128,6 +134,7 @@ class Passes {
   bool stores_in_reverse_ = false;
   bool in_reverse_ = false;
   bool blew_up_ = false;
+  bool is_outgrown_ = false;  ///< See outgrows_later().
 };
 
 }  // namespace adhex::sweep

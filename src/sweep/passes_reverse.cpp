@@ -113,6 +113,7 @@ Routine Passes::save_in_reverse(int round) {
 
 Routine Passes::reverse(const Seeder& seeder, std::span<const double> final_pull,
                         InTransit& gradient, const Reverse& op) {
+  if (is_outgrown_) throw model::Outgrown();
   ghosts_.grain().set_scale(op.scale);
   op.by_halves ? cursor_.value().go_by_halves() : midpoints_.reset(false);
   beat_.gradient = std::move(gradient.padded);

@@ -100,7 +100,11 @@ void LocalBlocks::begin(Stage stage) {
   tasks_->set_tick(first_tick_);
   ops_ = std::make_shared<const std::vector<sweep::Ops>>(std::move(stage.ops));
   ops_fingerprint_ = fingerprint(*ops_);
-  for (const auto& [index, slot] : *slots_) stage_ == 1 ? take_over(index) : start(index);
+  for (const auto& [index, slot] : *slots_) {
+    if (!stage.budgets.empty())
+      slot->block->context().budget = stage.budgets.at(setup_.placement.node_of_block[index]);
+    stage_ == 1 ? take_over(index) : start(index);
+  }
 }
 
 void LocalBlocks::take_over(std::size_t index) {

@@ -7,6 +7,8 @@
 #include "base/planted.hpp"
 #include "promises/rig.hpp"
 #include "protocol/checkpoint_planner.hpp"
+#include "saves/checkpoint_plan.hpp"
+#include "sweep/observer.hpp"
 
 namespace adhex::testing {
 namespace {
@@ -88,8 +90,63 @@ TEST(BandedPlan, IsGivenUpOnceIfTheCheckpointsAreLarge) {
   EXPECT_EQ(tight.recoveries.size(), 1U);
 }
 
+/// The guess has the front far too slow, and a dense plan would recompute twice.
+TEST(BandedPlan, AfterAnOverrunRestsOnTheTilesThatWoke) {
+  Rig rig(cut(bar), 2);
+  rig.job.provenance.appraisal.front_speed = {0.4, 0.4, 0.4};
+  rig.memory = least_memory_to_recompute_once(rig.job) * 9 / 8;
+  rig.job.provenance.appraisal.front_speed = {0.1, 0.1, 0.1};
+  rig.job.resources.save_every = 0;
+  rig.run();
+  const Outcome ample = outcome_of(bar, 2);
+  EXPECT_EQ(rig.troubles.size(), 1U);
+  EXPECT_EQ(rig.outcome.value().digest, ample.digest);
+  EXPECT_LT(rig.standing().effort.dense_cell_steps, ample.effort.dense_cell_steps * 102 / 100);
+}
+
+/// Each evaluation has a plan of its own, in one epoch, and later ones leave room for more pairs.
+TEST(BandedPlan, AFitsTapeHasTheMemoryOfThePairsThatItHasYetToMake) {
+  Scene scene{.blocks = {2, 1, 1}, .steps = 256, .kind = JobKind::fit};
+  const auto tapes_with = [&](std::optional<int> rounds, Digest& digest) {
+    Rig rig(cut(scene), 2);
+    rig.job.fit.iterations = 12;
+    const Footprint block = rig.largest_footprint();
+    if (rounds) rig.memory = block.unsparing() + *rounds * block.per_taped_round;
+    std::map<int, int> tapes;
+    sweep::round_observer() = [&](const sweep::ComputedRound& round) {
+      if (round.beat.reversed)
+        tapes[round.evaluation] = round.beat.shape.segments.length * round.beat.shape.slots;
+    };
+    rig.run();
+    sweep::round_observer() = {};
+    EXPECT_TRUE(rig.troubles.empty());
+    digest = rig.outcome.value().digest;
+    return tapes;
+  };
+  Digest ample;
+  Digest tight;
+  tapes_with({}, ample);
+  const std::map<int, int> tapes = tapes_with(4, tight);
+  EXPECT_EQ(tight, ample);
+  EXPECT_GT(tapes.at(0), tapes.at(2));
+  EXPECT_GT(tapes.at(2), tapes.at(10));
+}
+
 TEST(BandedPlan, IsNotTriedForTheDenseRunOfAVerification) {
   EXPECT_TRUE(run_tightly(JobKind::verify).recoveries.empty());
+}
+
+TEST(BandedPlan, AResumedReversePassIsNeverShownAtTheStart) {
+  Rig rig(cut({.steps = 256, .kind = JobKind::fit, .resources = {.save_every = 32}}), 2);
+  rig.run([&] { return rig.progress && rig.progress->position.phase == Phase::reverse; });
+  const Position saved = rig.progress.value().position;
+  rig.restart(1);
+  rig.assign();
+  rig.run([&] {
+    const Position at = rig.standing().position;
+    EXPECT_TRUE(at.phase == Phase::loading || !saves::comes_before(at, saved));
+    return saves::comes_before(saved, at);
+  });
 }
 
 }  // namespace

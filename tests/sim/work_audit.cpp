@@ -66,7 +66,7 @@ schedule::Limits dense_limits(const Assignment& epoch) {
   PlanTerms terms = plan_terms(epoch.job);
   terms.can_save = true;
   Circumstances circumstances = saves::circumstances_of(epoch.progress, false);
-  circumstances.has_outgrown_band = true;
+  circumstances.runs_densely = true;
   return CheckpointPlanner(terms, block_weights(epoch.job, footprints(epoch.job)), {},
                            circumstances)
       .plan(epoch.placement.node_of_block, epoch.shares)

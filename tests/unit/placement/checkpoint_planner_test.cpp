@@ -92,6 +92,32 @@ TEST(CheckpointPlanner, TheLarchmontRunHasAPlanWith400BytesForEachCell) {
   EXPECT_FALSE(demand.planner().plan_on(32, small_machine).value().is_lean());
 }
 
+/// Its optimiser's vectors are a third of its least memory, and would fill these disks.
+TEST(CheckpointPlanner, AFitPlansWithTheRoomOfTheVectorsThatItDoesNotHold) {
+  Job job = as_fit(larchmont_gradient({1024, 1024, 512}, {8, 8, 8}), 50);
+  job.fit.staged = true;
+  const control::Demand demand = demand_of(job);
+  const auto plan_after = [&](std::optional<int> evaluations) {
+    const Share machine{small_machine.memory, std::uint64_t{6} << 30, 4};
+    return demand.planner({.evaluations = evaluations}).plan_on(47, machine).value();
+  };
+  EXPECT_EQ(plan_after(0).recomputations, 1);
+  EXPECT_LT(plan_after({}).recomputations, 2);
+  EXPECT_GT(plan_after(0).budgets[0].lent, plan_after(5).budgets[0].lent);
+  EXPECT_GT(plan_after(5).budgets[0].lent, plan_after(10).budgets[0].lent);
+  EXPECT_EQ(plan_after(50).budgets[0].lent, plan_after({}).budgets[0].lent);
+}
+
+/// Nothing is saved while a stretch between two checkpoints is recomputed.
+TEST(CheckpointPlanner, AJobThatSavesSpreadsItsCheckpointsEvenly) {
+  const control::Demand demand = demand_of(larchmont_gradient({512, 512, 256}, {4, 4, 4}));
+  const schedule::Shape shape = demand.planner().plan_on(4, small_machine).value().shape;
+  ASSERT_GT(recomputations(shape), 1.5);
+  schedule::Cursor cursor(shape, {});
+  while (const auto action = cursor.next())
+    EXPECT_LE(action->end - action->first, 2 * shape.segments.rounds / shape.slots);
+}
+
 TEST(CheckpointPlanner, ALimitHoldsTheSeamsOfAllThreadsOrTheKernelIsLean) {
   Job job = job_of({1, 1, 1}, {96, 64, 64}, 4);
   const Weight block = demand_of(job).blocks[0];
