@@ -20,11 +20,13 @@ _QUIET_MS, _SEARCHED_MS = 12, 140
 _SMOOTHING_MS = 4
 _LONGEST_FIRST_WAVE_MS = 180
 _LEAST_FIRST_WAVE, _LEAST_T_WAVE = 0.08, 0.04  # Of the complex.
+_LEAST_SHIFT, _RESTED_MS = 0.025, np.arange(-80, -4)  # Of the complex, and from a stimulus.
 _HIGHEST_P_MV = 0.3
 _SHORTEST_T_MS, _LONGEST_ST_MS = 70, 130  # From the end of a complex.
 _STILL, _STILL_MS = 0.12, [True] * 25
 _MOSTLY_AT_REST_MS = 450  # Between two complexes.
 _MOST_PR_LEVEL = 0.8  # Of a P wave's height.
+_END_OF_COMPLEX_MS, _SAME_WAY_COSINE = 20, 0.8
 _NEAR_REST, _NEW_LEVEL = 0.4, 0.55  # Of a first wave's height.
 
 
@@ -48,7 +50,7 @@ def onset_in(beat: Array, middle: int, cycle: int) -> int | None:
     rest = np.median(longest, axis=0) if len(longest) > _MOSTLY_AT_REST_MS else None
     size = np.linalg.norm(beat[onset:last] - beat[onset], axis=1).max()
     if (length := _first_wave_in(between, rest, size)) == 0:
-        return onset
+        return None if rest is None and _has_rested_elsewhere(between, size) else onset
     return None if length is None or top - length < -LEVEL_MS[0] else top - length
 
 
@@ -57,7 +59,12 @@ def paced_onset(beat: Array, onset: int | None, stimulus: int) -> int | None:
     spike, and a clear one the heart's own, as in a fusion beat. After it, any wave is paced."""
     first, last = sorted([stimulus, max(stimulus + LEVEL_MS[0], 0) if onset is None else onset])
     swings = np.linalg.norm(beat[first:] - beat[first], axis=1)
-    if swings[: last - first + 1].max() < _LEAST_FIRST_WAVE * swings.max():
+    # A faint wave counts too if the beat would have its baseline on it, and rested before it.
+    levels = beat.take(np.add.outer([first, last], LEVEL_MS), 0, mode="clip").mean(axis=1)
+    unrest = np.linalg.norm(np.ptp(beat.take(first + _RESTED_MS, 0, mode="clip"), axis=0))
+    is_shifted = np.linalg.norm(levels[1] - levels[0]) > max(_LEAST_SHIFT * swings.max(), unrest)
+    is_faint = swings[: last - first + 1].max() < _LEAST_FIRST_WAVE * swings.max()
+    if is_faint and not (is_shifted and first == stimulus):
         return last
     return None if onset is None else first
 
@@ -99,3 +106,29 @@ def _first_wave_in(between: Array, rest: Array | None, size: float) -> int | Non
     if not (is_ventricular and starts_at_rest and has_had_t_wave):
         return None
     return len(between) - int(ms[(paces < _STEEP) & (from_foot < rises[foot] / 2)][-1])
+
+
+def _has_rested_elsewhere(between: Array, size: float) -> bool:
+    """A check of the onset at the end of those rows: whether the leads stood still after a whole T
+    wave, and then took another way to a level that is too far off for the atria."""
+    rows = between[_END_OF_COMPLEX_MS:]
+    speeds = np.linalg.norm(np.gradient(rows, axis=0), axis=1)
+    first = max(len(between) - _LONGEST_FIRST_WAVE_MS, _SHORTEST_T_MS) - _END_OF_COMPLEX_MS
+    for at in range(first, len(rows) - _END_OF_COMPLEX_MS):
+        wave, course = rows[-1] - rows[at], rows[: at + 1] - rows[0]
+        height, farthest = np.linalg.norm(wave), np.linalg.norm(rows[at:] - rows[at], axis=1).max()
+        is_ventricular = abs(wave).max() > _HIGHEST_P_MV and height > _LEAST_FIRST_WAVE * size
+        if not is_ventricular or height < _MOST_PR_LEVEL * farthest:
+            continue
+        # A T wave's own top is still too, but the leads come straight to it.
+        along = np.clip(course @ course[-1] / (course[-1] @ course[-1] + 1e-12), 0, 1)
+        detours = np.linalg.norm(course - np.outer(along, course[-1]), axis=1)
+        top = int(detours.argmax())
+        fall = rows[at] - rows[top]
+        if (
+            detours[top] > _LEAST_T_WAVE * size
+            and speeds[at] < _STILL * min(speeds[top : at + 1].max(), speeds[at:].max())
+            and fall @ wave < _SAME_WAY_COSINE * np.linalg.norm(fall) * height
+        ):
+            return True
+    return False

@@ -200,6 +200,22 @@ def test_a_first_wave_that_may_be_the_atrias_needs_an_option(capsys):
     assert "--onset" in refusal(regular(partial(with_first_wave, height=0.2), 420), capsys)
 
 
+def test_a_first_wave_after_a_short_rest_is_not_cut_off(capsys):
+    """The complex's tail and the T wave pass through that wave's level, so it is no new one."""
+
+    def shape(ms, kind):
+        first = np.sin(np.pi / 2 * np.interp(ms, [0, 45, 175, 240], [0, 1, 1, 0])) ** 2
+        waves = [(90, 80, [2, 2, -2, -2] * 2), (185, 125, [0.5, -0.2, 0.3, 0.1] * 2)]
+        return np.outer(first, [0.4, -0.4] * 4) + sum(
+            np.outer(np.sin(np.pi * ((ms - start) / length).clip(0, 1)) ** 1.5, sizes)
+            for start, length, sizes in waves
+        )
+
+    table = regular(shape, 335)
+    assert "--onset SECONDS" in refusal(table, capsys)
+    assert_a_given_onset_gives_the_beat(table)
+
+
 @pytest.mark.parametrize("cycle", [340, 420])
 def test_a_fast_rhythm_that_rests_needs_no_option(cycle, capsys):
     of_table(regular(beat, cycle))
@@ -236,6 +252,16 @@ def test_a_spikes_slow_tail_is_no_part_of_the_beat(hz, share, ms, early, leads):
     tails = share * signal.lfilter([0, 1], [1, -np.exp(-1000 / RATE / ms)], spikes, axis=0)
     late, error = compare(of_table((table + spikes - tails).iloc[:, :leads]), "V", leads=leads)
     assert 0 <= late < 12 and error < 0.05
+
+
+def test_a_paced_beats_baseline_does_not_lie_on_a_faint_first_wave():
+    def shape(ms, kind):
+        faint = np.sin(np.pi / 2 * np.interp(ms, [-55, -25, 0, 60], [0, 1, 1, 0])) ** 2
+        return beat(ms, kind) + np.outer(faint, [0.09, -0.09] * 4)
+
+    table, onsets = strip("V" * 11, shape=shape)
+    median = of_table(with_spikes(table, onsets, {62: 3}, 150))
+    assert abs(median[250:280].mean()).max() < 0.04, "the ST segment is at rest"
 
 
 def test_an_atrial_spike_that_rings_is_no_complex():
