@@ -59,7 +59,7 @@ class Checking : public FitPhase {
   Part part() const override { return Part::checks; }
   double fraction(double /*run*/) const override { return checked_fraction(saved_.next, 0); }
   Saving saving() const override {
-    return if_room(checks_before(saved_.next) == 0 ? Saving::always : Saving::if_idle);
+    return if_room(checks_before(saved_.next) == 0 ? Saving::always : Saving::if_due);
   }
 
  private:

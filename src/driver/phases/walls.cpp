@@ -172,7 +172,7 @@ class DoubtingWalls : public FitPhase {
   double fraction(double /*run*/) const override {
     return checked_fraction(FitCheck::walls, saved_.steps / (last_step() + 1.0));
   }
-  Saving saving() const override { return if_room(Saving::if_idle); }
+  Saving saving() const override { return if_room(Saving::if_due); }
 
  private:
   static constexpr int steps_of_beat = 4;
