@@ -59,7 +59,10 @@ with lab(7) as c:
     print(f"a piece of the result is only on {LATE}")
     for host in LATE:
         c.data(host).rename(c.root / f"{host}.unmounted")
-    start(c)
+    for host in c.nodes:
+        c.start(host)
+    # The cluster now warns of that result, so it does not settle.
+    assert until(lambda: (c.status(id) or {}).get("state") == "refused", 60), c.status()
     c.one("cancel", ahead)
     with contextlib.suppress(subprocess.TimeoutExpired):
         caller.wait(30)
