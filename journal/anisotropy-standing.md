@@ -48,4 +48,4 @@ Of 30 wrong fits to beats that cross, 11 had no trust, 13 had half, and 6 said w
 In those 28 fits, 0.49 of the cells are trusted, and 0.33 are trusted and over 20% from the true tensor's geometric mean. But the verdict claims only the speed along the fronts. Against the true conductivity in each cell's bearing, 0.07 are trusted and that far off, beside 0.03 in sound fits.
 The rest follows from the fibres and ratio, which the job states and the recordings can't test. 61 of 100 sound fits have the same standing, and halving it would take all their trusted cells. So it stays.
 
-**Left.** A fit that is "unseen" keeps its trust, which holds only along the fronts. An interval on a prediction should draw such rivals.
+**Left.** A fit that is "unseen" keeps its trust, which holds only along the fronts. [A later rule](bugs/truth-15.md) halves it in a job without fibres that shows a slight sign of them, and [intervals](bugs/truth-17.md) draw such rivals more widely.

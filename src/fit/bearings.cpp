@@ -31,6 +31,9 @@ constexpr double share_by_chance = 0.09;
 constexpr double most_by_chance = 0.1;
 /// Most rivals that change the field by this RMS are true.
 constexpr double plausible_spread = 0.04;
+/// A field leans if its flattest rival conducts this share better along one direction than in the
+/// mean. The field's steps hide nine tenths of a true one. See journal/bugs/truth-15.md.
+constexpr double least_lean = 0.03;
 /// The logarithm of the factor of 1.5 by which a rival differs much. It is ruled out if it adds
 /// that much to the slope, or if its factors in the beats differ by that RMS.
 constexpr double much = 0.405;
@@ -210,6 +213,22 @@ int long_axes(const Grid& grid) {
   return static_cast<int>(std::ranges::count_if(grid.shape, [](int cells) { return cells > 1; }));
 }
 
+Factors without_mean(Factors factors, const Grid& grid) {
+  double axes = 0;
+  double mean = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!grid.thin(axis)) mean += (factors[axis] - mean) / ++axes;
+  }
+  for (int axis = 0; axis < 3; ++axis) factors[axis] = grid.thin(axis) ? 0 : factors[axis] - mean;
+  return factors;
+}
+
+double squared_size(const Factors& factors) {
+  double square = 0;
+  for (int i = 0; i < along_fibre; ++i) square += factors[i] * factors[i] / (i < 3 ? 1 : 2);
+  return square;
+}
+
 // The terms add up to 1, and some tissue has no bearing along an axis.
 Factors solution_of(FactorMatrix matrix, Factors right) {
   constexpr double ridge = 1e-6;
@@ -331,6 +350,16 @@ Standing FlatterRivals::standing(const CloserRivals& by_residuals) const {
   const bool has_fibres = products_[along_fibre][along_fibre] > 0;
   return std::ranges::any_of(far_rivals(grid_, has_fibres), does_as_well) ? Standing::unseen
                                                                           : Standing::ruled_out;
+}
+
+bool FlatterRivals::leans() const {
+  if (sums_.empty()) return false;
+  std::vector<Patch> patches = patches_of(sums_, grid_, radius_);
+  for (Patch& patch : patches) {
+    for (Bin& slope : patch.slopes) slope[first_term + along_fibre] = 0;
+  }
+  const Factors best = without_mean(flattest(patches), grid_);
+  return std::sqrt(squared_size(best) / 2) > least_lean;
 }
 
 Likelihood FlatterRivals::likelihood() const {

@@ -48,6 +48,11 @@ inline constexpr int along_fibre = bearing_terms - 1;
 using Factors = std::array<double, bearing_terms>;
 using FactorMatrix = std::array<Factors, bearing_terms>;
 
+/// The part of C that is the same in all directions would only scale the field.
+Factors without_mean(Factors factors, const Grid& grid);
+/// The sum of the squares of C's entries, without its part along the given fibre.
+double squared_size(const Factors& factors);
+
 /// Of a symmetric matrix. A slight ridge holds what it does not show.
 Factors solution_of(FactorMatrix matrix, Factors right);
 
@@ -85,6 +90,9 @@ class FlatterRivals {
   /// `sums` are those of a SumBearings.
   void add_beat(const Values& sums);
   Standing standing(const CloserRivals& by_residuals) const;
+  /// Whether some uniform anisotropy flattens the field at all. Where the bearings span a narrow
+  /// fan, that is all the sign that even a strong one leaves.
+  bool leans() const;
   Likelihood likelihood() const;
   /// `times` the mean square by which a rival's factors differ between the beats.
   FactorMatrix crossing(double times) const;

@@ -34,6 +34,10 @@ class Site {
 
   bool has_strayed() const { return !smooth_.found && !suits(given_); }
 
+  bool has_left_window() const {
+    return !smooth_.found && is_in_window(given_) && !is_in_window(fitted_);
+  }
+
   std::string describe() const {
     return fmt::format("from ({:.3g}) to ({:.3g}) mm", fmt::join(given_, ", "),
                        fmt::join(fitted_, ", "));
@@ -58,6 +62,12 @@ class Site {
   }
 
  private:
+  bool is_in_window(const Point& place) const {
+    return std::ranges::all_of(Index{0, 1, 2}, [&](int axis) {
+      return place[axis] >= smooth_.lo[axis] && place[axis] <= smooth_.hi[axis];
+    });
+  }
+
   /// Beyond an edge by which a front enters, a centre gives little more than a direction.
   bool suits(const Point& place) const {
     double squared = 0;
@@ -100,6 +110,17 @@ std::string moved_sites(const model::Problem& problem, std::span<const double> s
   if (count == 0) return {};
   return fmt::format("{}{}. So nothing has any trust. {}", first,
                      count > 1 ? fmt::format("; likewise {} more", count - 1) : "", cure);
+}
+
+bool has_site_left_grid(const model::Problem& problem, std::span<const double> sources) {
+  for (const model::Beat& beat : problem.beats) {
+    for (const model::Stimulus& source : beat.stimuli) {
+      if (!source.smooth || sources.empty()) continue;
+      if (Site(source, *source.smooth, sources).has_left_window()) return true;
+      sources = sources.subspan(model::source_numbers);
+    }
+  }
+  return false;
 }
 
 std::vector<FencedSite> fenced_sites(const model::Problem& problem,

@@ -13,6 +13,9 @@ namespace adhex::fit {
 /// Sentences for the verdict, or nothing. `sources` are the fitted numbers.
 std::string moved_sites(const model::Problem& problem, std::span<const double> sources);
 
+/// Whether a site that the job gives inside the grid has ended outside it, as an entering front.
+bool has_site_left_grid(const model::Problem& problem, std::span<const double> sources);
+
 /// A site that the search has left on a bound inside the grid, which keeps it from tissue beyond a
 /// gap. It may belong further on, and the tissue round it then makes up for that.
 struct FencedSite {

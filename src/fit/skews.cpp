@@ -25,6 +25,10 @@ constexpr double doubt_by_distance = 2;
 constexpr double step_gain = 1.3;
 /// Of the likelihood's own deviation, which is well under its true error.
 constexpr double gain_on_chance = 1.7;
+/// That gain and the doubt, if no recording rules other anisotropies out. Uneven tissue can then
+/// hide one from every member alike. See journal/bugs/truth-17.md.
+constexpr double gain_if_open = 2.3;
+constexpr double doubt_if_open = 0.4;
 constexpr double most_doubts = 4;
 /// With so many free points, a search's field and residuals count half.
 constexpr double few_points = 15;
@@ -87,14 +91,14 @@ FactorMatrix as_told_by(double free_points, FactorMatrix precision) {
 }
 
 /// Each factor's deviation before any recording. A job that is far off is doubted by as much.
-Factors doubts_of(const Settings& settings, const Grid& grid, const Factors& last) {
-  double square = 0;
-  for (int i = 0; i < along_fibre; ++i) square += last[i] * last[i] / (i < 3 ? 1 : 2);
+Factors doubts_of(const Settings& settings, const Grid& grid, const Factors& last, bool is_open) {
+  const double square = squared_size(last);
   const bool is_isotropic = settings.sampling.value().is_isotropic;
   const double usual = is_isotropic ? doubt_of_none : doubt_of_given;
   const double axes = long_axes(grid);
-  const double doubt = std::sqrt(std::clamp(doubt_by_distance * square / (axes * axes),
-                                            usual * usual, doubt_of_none * doubt_of_none));
+  const double by_distance = std::sqrt(std::clamp(doubt_by_distance * square / (axes * axes),
+                                                  usual * usual, doubt_of_none * doubt_of_none));
+  const double doubt = is_open ? doubt_if_open : by_distance;
   Factors doubts{};
   if (!is_isotropic) doubts[along_fibre] = doubt;
   if (std::ranges::any_of(settings.unknowns, &Unknown::is_fibre)) return doubts;
@@ -107,26 +111,16 @@ Factors doubts_of(const Settings& settings, const Grid& grid, const Factors& las
   return doubts;
 }
 
-/// A skew that is the same in all directions would only scale the field.
-Factors without_mean(Factors skew, const Grid& grid) {
-  double axes = 0;
-  double mean = 0;
-  for (int axis = 0; axis < 3; ++axis) {
-    if (!grid.thin(axis)) mean += (skew[axis] - mean) / ++axes;
-  }
-  for (int axis = 0; axis < 3; ++axis) skew[axis] = grid.thin(axis) ? 0 : skew[axis] - mean;
-  return skew;
-}
-
 }  // namespace
 
 // A search puts part of a wrong anisotropy into its field, and leaves the rest in its residuals. So
 // the two steps add up, and so do their errors. What beats that cross show is known besides.
 Factors next_skew(const Settings& settings, const Grid& grid, int member, const Factors& last,
                   const FlatterRivals& by_field, const CloserRivals& by_residuals,
-                  double free_points) {
+                  double free_points, bool is_open) {
   if (long_axes(grid) < 2) return {};
-  const Factors doubts = doubts_of(settings, grid, last);
+  is_open = is_open || free_points < few_points;
+  const Factors doubts = doubts_of(settings, grid, last, is_open);
   const Likelihood field = in_units(by_field.likelihood(), doubts);
   const Likelihood residuals = in_units(by_residuals.likelihood(), doubts);
   const FactorMatrix crossing =
@@ -141,12 +135,13 @@ Factors next_skew(const Settings& settings, const Grid& grid, int member, const 
 
   // The true field may follow the bearings by chance, and does so alike in all members.
   const Factors chance = drawn_with(of_both, member);
+  const double gain = is_open ? gain_if_open : gain_on_chance;
   Factors shown{};
   Factors apart{};
   for (int i = 0; i < bearing_terms; ++i) {
     if (doubts[i] == 0) continue;
     shown[i] = last[i] / doubts[i] + step_gain * (in_field[i] + in_residuals[i]);
-    apart[i] = balanced_sign(member, 1 + i) + gain_on_chance * chance[i] - shown[i];
+    apart[i] = balanced_sign(member, 1 + i) + gain * chance[i] - shown[i];
   }
   const Factors unseen = solution_of(plus(of_both, crossing, 1), apart);
   Factors skew{};

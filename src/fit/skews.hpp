@@ -11,9 +11,10 @@
 namespace adhex::fit {
 
 /// The Sample::skew of a member. The rivals are those of a search that had the `last` one, and
-/// whose Freedom had `free_points` left.
+/// whose Freedom had `free_points` left. The anisotropy `is_open` if the fit has not ruled its
+/// rivals out.
 Factors next_skew(const Settings& settings, const Grid& grid, int member, const Factors& last,
                   const FlatterRivals& by_field, const CloserRivals& by_residuals,
-                  double free_points);
+                  double free_points, bool is_open);
 
 }  // namespace adhex::fit

@@ -96,6 +96,21 @@ def test_an_interval_holds_the_times_though_the_given_fibres_are_wrong(local):
     assert held(result, truth.activation()) > 0.8
 
 
+def test_an_interval_holds_the_times_though_graded_tissue_hides_wrong_fibres(local):
+    x, y = np.indices((39, 39, 1))[:2] / 38
+    sigma = 0.636 * np.exp(0.586 * x - 0.388 * y)
+    true = {"sigma_l": sigma, "sigma_t": sigma / 2.44, "fibres": [0.743, 0.669, 0]}
+    guess = {"sigma_l": 0.673, "sigma_t": 0.337, "fibres": [0.09, 0.996, 0]}
+    keys = {"grid": {"shape": x.shape, "spacing": 0.5}, "time": {"duration": 70}}
+    first, new = paced(15.9, 5.1), paced(1.5, 17.5)
+    times, dice = local.run(sheet(true, first, **keys)).activation(), np.random.default_rng(6)
+    cells = dice.choice(np.argwhere(np.isfinite(times)), 50, replace=False)
+    first["observed"] = np.column_stack([cells / 2, dice.normal(times[tuple(cells.T)], 0.2)])
+    fit = local.run(sheet(guess, first, kind="fit", fit=FIT | {"samples": 16}, **keys))
+    result = local.run(sheet(guess, new, fit={"continue_from": fit}, **keys))
+    assert held(result, local.run(sheet(true, new, **keys)).activation()) > 0.7
+
+
 def test_an_interval_allows_for_a_slow_region_that_no_point_shows(local):
     result, truth = predicted_from(local, with_scar(8, 4), FIBROUS, 2)
     assert held(result, truth.activation()) > 0.8

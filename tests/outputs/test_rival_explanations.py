@@ -85,6 +85,19 @@ def test_a_field_that_partly_follows_the_fronts_has_half_the_trust(local):
     assert 0.4 < np.median(fit["trust"]) <= fit["trust"].max() <= 0.5
 
 
+@pytest.mark.parametrize(
+    ("seed", "sign"), [(2024, "has ended outside it"), (2272, "field partly follows")]
+)
+def test_a_beat_from_a_corner_has_half_the_trust_at_a_slight_sign_of_fibres(
+    local, monkeypatch, seed, sign
+):
+    """The site takes up the anisotropy of the first sheet. The second's field only leans."""
+    monkeypatch.syspath_prepend(ROOT / "bench")
+    fit = importlib.import_module("fit_rivals").anisotropy(np.random.default_rng(seed), True, local)
+    assert sign in fit.result.info["verdict"]
+    assert fit.result["trust"].max() <= 0.5
+
+
 @pytest.mark.parametrize("sigma_t", [0.27, 0.4])
 def test_the_residuals_of_a_few_points_in_beats_that_cross_show_an_anisotropy(local, sigma_t):
     beats = [{"stimulus": [SITE | {"center": at}]} for at in ([2, 2, 0], [14, 3, 0], [7, 14, 0])]

@@ -6,9 +6,11 @@
 #include "driver/phases/rival_search.hpp"
 #include "driver/phases/signals.hpp"
 #include "fit/bearings.hpp"
+#include "fit/moved_sites.hpp"
 #include "fit/signatures.hpp"
 #include "fit/skews.hpp"
 #include "model/observables/names.hpp"
+#include "model/parameter_names.hpp"
 #include "model/sources.hpp"
 
 namespace adhex::driver {
@@ -83,6 +85,22 @@ Routine try_on_residuals(const Fitted& fitted, std::size_t least_beats, fit::Clo
   }
 }
 
+/// Whether the fitted tissue conducts alike in all directions, so that the job has given no
+/// anisotropy for the speed across the fronts to rest on.
+Routine find_isotropy(const Fitted& fitted, bool& is_isotropic) {
+  fit::Combine apart{"rival.apart"};
+  for (const model::Parameter& parameter : fitted.problem.parameters) {
+    if (!model::is_conductivity(parameter.name)) continue;
+    const double sign = parameter.name == "sigma_l" ? 1 : -1;
+    if (parameter.uniform) apart.constant += sign * *parameter.uniform;
+    if (!parameter.uniform) apart.multiples.push_back({sign, parameter.name});
+  }
+  Ops ops{apart, fit::SumRegions{apart.into, 0, apart.into}, fit::Drop{{apart.into}}};
+  Values sums;
+  co_await fitted.fit.add_up(std::move(ops), sums);
+  is_isotropic = sums[0] == 0;
+}
+
 /// See fit/bearings.hpp.
 Routine try_anisotropy(const Fitted& fitted, const std::vector<fit::Unknown>& unknowns) {
   fit::CloserRivals closer;
@@ -90,12 +108,31 @@ Routine try_anisotropy(const Fitted& fitted, const std::vector<fit::Unknown>& un
   co_await try_on_residuals(fitted, 2, closer);
   const Standing by_residuals = closer.standing(fitted.problem.grid);
   Standing by_field = Standing::ruled_out;
+  bool leans = false;
   for (const fit::Unknown& unknown : unknowns) {
     fit::FlatterRivals flatter(fitted.problem.grid, fitted.ending.radius);
     co_await try_on_field(fitted, unknown.targets.front(), flatter);
     by_field = std::max(by_field, flatter.standing(closer));
+    leans = leans || flatter.leans();
   }
   if (fitted.is_first_look() && by_field != Standing::better) co_return;
+  // An ellipse that spreads from near an edge is much like a circle from beyond it, so a site can
+  // take up an anisotropy as well as a field can.
+  const bool has_left = fit::has_site_left_grid(fitted.problem, fitted.sources());
+  bool is_suspect = false;
+  // Regions that don't follow the tissue give both signs by themselves.
+  if (std::max(by_field, by_residuals) == Standing::unseen && fitted.settings.regions == 0 &&
+      (leans || has_left))
+    co_await find_isotropy(fitted, is_suspect);
+  if (is_suspect && has_left) {
+    co_await fitted.fit.settle(fitted.distrusting(unknowns, 0.5));
+    co_return fitted.ending.verdict.remark(
+        Concern::rival,
+        "A site that the job gives inside the grid has ended outside it. Fibres that the job lacks "
+        "would look the same, so the speed has half the trust. Give the fibres and ratio, or if "
+        "the front does enter from outside, a center out there.");
+  }
+  if (is_suspect) by_field = Standing::plausible;
   const std::string_view sign = by_field >= by_residuals ? "field" : "residual";
   fit::Verdict& verdict = fitted.ending.verdict;
   switch (std::max(by_field, by_residuals)) {
@@ -154,8 +191,10 @@ Routine draw_skew(const Fitted& searched, int member, fit::Factors& skew) {
   const std::string field = "sigma_l";
   co_await try_on_residuals(searched, 1, closer);
   co_await try_on_field(searched, field, flatter);
+  const Fitted own(searched.fit);
+  const bool is_open = own.ending.verdict.has(Concern::rival) || own.is_first_look();
   skew = next_skew(searched.settings, searched.problem.grid, member, skew, flatter, closer,
-                   searched.freedom().left());
+                   searched.freedom().left(), is_open);
 }
 
 Routine try_rivals(const Fitted& fitted) {
