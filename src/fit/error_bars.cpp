@@ -19,6 +19,9 @@ constexpr double detail_gain = 4.5;
 /// Where nothing is seen, the error is about the deviation elsewhere, and at least this.
 constexpr double least_unseen_error = 0.1;
 constexpr double unseen_gain = 1.3;
+/// The deviation of a layer's level from the wall's mean, which no member's detail has if the fit
+/// is flat. An interval then holds a layer that is off by a factor of 1.9.
+constexpr double layers_error = 0.4;
 
 const std::string scratch = "bar.scratch";
 
@@ -143,7 +146,7 @@ AnyOps ErrorBar::add_error(int draw, int member) const {
 }
 
 // A fit carries the field on into unseen tissue, where a member's truth then agrees with it.
-AnyOps ErrorBar::write_ends(int members, double widening) const {
+AnyOps ErrorBar::write_ends(int members, double widening, const std::string& layered) const {
   const std::string level = level_name(unknown_.name);
   const double unseen = unseen_error();
   AnyOps ops{Combine{solution_name, {{widening * widening / members, squares_name(members)}}}};
@@ -157,7 +160,10 @@ AnyOps ErrorBar::write_ends(int members, double widening) const {
     ops.emplace_back(Combine{scratch, {{-2, trust}}, 1});
   }
   ops.insert(ops.end(), {Map{Map::share, scratch}, Map{Map::square, scratch},
-                         Combine{solution_name, {{1, solution_name}, {unseen * unseen, scratch}}},
+                         Combine{solution_name,
+                                 {{1, solution_name},
+                                  {unseen * unseen, scratch},
+                                  {layers_error * layers_error, layered}}},
                          Map{Map::root, solution_name}, TakeLevels{unknown_, scratch}});
   for (const int side : {-1, 1}) {
     ops.insert(

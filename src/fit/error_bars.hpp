@@ -48,6 +48,8 @@ class ErrorBar {
   ErrorBar(const Settings& settings, const Unknown& unknown, Texture& texture)
       : settings_(settings), unknown_(unknown), texture_(texture) {}
 
+  const Unknown& unknown() const { return unknown_; }
+
   // These need the fitted targets, and their trust.
   AnyOps survey() const;
   void take_survey(std::span<const double> sums, double radius);
@@ -64,8 +66,9 @@ class ErrorBar {
   std::string squares_name(int members) const;
 
   /// Writes each target's low_name() and high_name(). It needs the fitted targets, and spoils them.
-  /// The members' errors are multiplied by `widening`.
-  AnyOps write_ends(int members, double widening) const;
+  /// The members' errors are multiplied by `widening`. The register `layered` is 1 where the
+  /// recordings show only the mean through a wall, and else 0.
+  AnyOps write_ends(int members, double widening, const std::string& layered) const;
 
  private:
   double unseen_error() const;

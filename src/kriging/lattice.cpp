@@ -245,7 +245,16 @@ int Lattice::upwind(int node, int axis) const {
   return earliest == node ? -1 : earliest;
 }
 
-Point Lattice::normal(int node) const {
+bool Lattice::has_tissue_at(const Point& place) const {
+  Index cell;
+  for (int axis = 0; axis < 3; ++axis)
+    cell[axis] =
+        static_cast<int>(std::lround((place[axis] - grid_.origin[axis]) / grid_.spacing[axis]));
+  cell = grid_.wrap(cell);
+  return grid_.box().contains(cell) && node_in(box_of(cell, stride_)) >= 0;
+}
+
+Point Lattice::slope_at(int node) const {
   Point slope{};
   for (int axis = 0; axis < 3; ++axis) {
     const int from = upwind(node, axis);
@@ -253,6 +262,13 @@ Point Lattice::normal(int node) const {
     slope[axis] = (nodes_[node].time - nodes_[from].time) / gap(node, from);
     if (nodes_[from].cell[axis] > nodes_[node].cell[axis]) slope[axis] = -slope[axis];
   }
+  return slope;
+}
+
+double Lattice::slowness(int node) const { return std::sqrt(fit::squared_gap(slope_at(node), {})); }
+
+Point Lattice::normal(int node) const {
+  Point slope = slope_at(node);
   const double steepness = std::sqrt(fit::squared_gap(slope, {}));
   for (double& part : slope) part = steepness > 0 ? part / steepness : 0;
   return slope;

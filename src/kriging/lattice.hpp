@@ -2,6 +2,7 @@
 // known at these nodes is interpolated to other places.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "grid/grid.hpp"
@@ -64,6 +65,12 @@ class Lattice {
 
   /// The unit vector in which the front moves, or zeros.
   Point normal(int node) const;
+  /// The front's ms for each mm.
+  double slowness(int node) const;
+
+  bool is_sheet() const { return std::ranges::min(grid_.shape) == 1; }
+  /// Whether the box that has this place has tissue.
+  bool has_tissue_at(const Point& place) const;
 
   /// Turns relative changes of the slowness into the delays that they cause, in place. A node
   /// inherits the delay of its earlier neighbours, and adds that of the way from them. This is
@@ -89,6 +96,7 @@ class Lattice {
   /// The neighbour on this axis from which the front comes, or -1.
   int upwind(int node, int axis) const;
   double gap(int node, int other) const;
+  Point slope_at(int node) const;
   void extend_front();
 
   Grid grid_;

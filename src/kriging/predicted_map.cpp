@@ -8,6 +8,7 @@
 #include "base/numerics.hpp"
 #include "kriging/delays.hpp"
 #include "kriging/doubted_points.hpp"
+#include "kriging/layers.hpp"
 #include "kriging/process.hpp"
 #include "kriging/shares.hpp"
 
@@ -159,6 +160,8 @@ class Mapper {
     Vector variances = nodes.variances_with(shares);
     if (interpolates) fade(nodes, kept_shares(std::ranges::max(tested)), means, variances);
     const Vector corrections = corrections_of(std::move(means));
+    const std::vector<double> lags = lags_of_layers(lattice_, cloud_, for_each_);
+    variances += (Eigen::Map<const Vector>(lags.data(), std::ssize(lags)) / time_.size).cwiseAbs2();
     const Vector widths = half_widths(variances);
     PredictedMap map{{corrections.begin(), corrections.end()}, {widths.begin(), widths.end()}};
     map.scores = {.physics = best[plain],

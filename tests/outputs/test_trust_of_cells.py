@@ -1,8 +1,11 @@
 """Trust is read for a cell, so a cell whose own value the recordings leave open has little."""
 
+import importlib
+
 import adhex
 import numpy as np
 import pytest
+from harness import ROOT
 
 SIGMA = 0.45
 X, Y, _ = 0.5 * np.indices((32, 32, 1))
@@ -77,6 +80,34 @@ def test_a_wall_needs_points_on_both_sides(run, shape, sides):
     assert trusted > 0.2 if sides == "both" else trusted < 0.02
 
 
+@pytest.mark.parametrize("sides", [[0], [0, 4]], ids=["one side", "both"])
+def test_intervals_allow_for_layers_only_in_a_wall_that_is_mapped_on_one_side(run, sides):
+    layer = np.indices((16, 16, 5))[2]
+    sigma = np.where(layer >= 3, 0.3, 0.6) if sides == [0] else np.full(layer.shape, 0.6)
+    job = paced(sigma, 0.7, (3, 4))
+    again = np.random.default_rng(0).normal(run(job).activation(), 0.3)
+    observed = np.where(np.isin(layer, sides), again, np.nan)
+    fit = run(fit_of(job, {"observed": observed}, 0.55, iterations=12, error_bars=4))
+    for name, truth in ("sigma_l", sigma), ("predicted_0", again):
+        held = (fit[f"{name}_low"] <= truth) & (truth <= fit[f"{name}_high"])
+        assert held.mean(axis=(0, 1)).min() > 0.7, name
+    widths = fit["predicted_0_high"] - fit["predicted_0_low"]
+    assert np.median(widths[..., 0]) < 2
+    if sides != [0]:
+        assert np.median(widths[..., 2]) < 1.5
+        assert np.median(fit["sigma_l_high"] / fit["sigma_l_low"]) < 1.5
+
+
+def test_a_scar_between_sparse_points_leaves_its_gentle_slope_untrusted(monkeypatch):
+    monkeypatch.syspath_prepend(ROOT / "bench")
+    with adhex.Cluster(nodes=1, threads=1) as cluster:
+        trial = importlib.import_module("fit_rivals").anisotropy(
+            np.random.default_rng(2551), False, cluster
+        )
+    right, false = trusted_shares(trial.result, trial.truth[..., None])
+    assert right > 0.25 and false < 0.05
+
+
 def test_few_points_in_a_window_leave_no_slow_rim_trusted(run):
     dice = np.random.default_rng(2)
     at = dice.uniform(2.5, 10, 2).round(1)
@@ -108,6 +139,18 @@ def test_a_common_reference_lends_a_lead_no_trust(run):
     alone = trust_from_leads(run, [less_the_mean("d")])
     assert alone[:3].max() < 0.5 < alone[3]
     assert trust_from_leads(run, [less_the_mean(name) for name in "abcd"])[1:].min() > 0.5
+
+
+def test_four_leads_place_no_change_between_their_electrodes(run):
+    places = [[x, y, 2] for x in (1.5, 14) for y in (1.5, 14)]
+    signals = {"positions": places, "names": list("abcd")}
+    signals["leads"] = [less_the_mean(name) for name in "abcd"]
+    job = paced(SCARRED, signals=signals, time={"trace_interval": 1})
+    rows = run(job).signals()
+    rows = np.random.default_rng(0).normal(rows, 0.01 * abs(rows).max())
+    beat = {"observed_signals": rows, "signal_offset": 0, "signal_filter": "none"}
+    right, false = trusted_shares(run(fit_of(job, beat, iterations=30)), SCARRED)
+    assert right > 0.2 and false < 0.04
 
 
 def test_values_that_are_further_apart_than_a_deflection_lasts_earn_less_trust(run):

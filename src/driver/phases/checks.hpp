@@ -31,6 +31,8 @@ Routine doubt_fast_patches(const Fitted& fitted);
 Routine doubt_sparse_rims(const Fitted& fitted);
 /// Where all points nearby lie on one surface of a wall.
 Routine doubt_one_sided_walls(const Fitted& fitted);
+/// It is no check. It writes 1 in those cells, and 0 in the others.
+Routine mark_one_sided_walls(const Fitted& fitted, fit::Phase phase, std::string into);
 /// Where a fitted field is steep.
 Routine doubt_steep_fields(const Fitted& fitted);
 

@@ -152,6 +152,23 @@ void give_up(Fit& fit, SideEnd end) {
   begin_result(fit, false);
 }
 
+/// It needs the fitted registers, and spoils them.
+Routine write_error_bars(Fit& fit, saves::Ensemble& ensemble, double widening) {
+  const Fitted fitted(fit);
+  const std::string layered = "bar.layered";
+  for (const fit::Phase phase : fit::all_phases) {
+    const std::vector<fit::Unknown> shown = fitted.trust().unknowns_of(phase);
+    if (shown.empty()) continue;
+    co_await mark_one_sided_walls(fitted, phase, layered);
+    for (const fit::ErrorBar& bar : bars_of(fit, ensemble)) {
+      if (std::ranges::count(shown, bar.unknown().name, &fit::Unknown::name) > 0)
+        add_all(bar.write_ends(ensemble.members, widening, layered), fit.ops);
+    }
+  }
+  Ops ops{fit::Drop{{layered}}};
+  co_await fit.settle(std::move(ops));
+}
+
 /// Goes on to the next member, or writes the error bars.
 Routine go_on(Fit& fit, saves::Ensemble& ensemble) {
   const Fitted fitted(fit);
@@ -181,9 +198,7 @@ Routine go_on(Fit& fit, saves::Ensemble& ensemble) {
         "give fit.noise.");
   }
   fitted.bring_back();
-  for (const fit::ErrorBar& bar : bars_of(fit, ensemble))
-    add_all(bar.write_ends(ensemble.members, widening), fit.ops);
-  co_await fit.settle(Ops());
+  co_await write_error_bars(fit, ensemble, widening);
   begin_result(fit, true);
 }
 

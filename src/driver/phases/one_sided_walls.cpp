@@ -90,22 +90,22 @@ Routine measure_wall(const Fitted& fitted, fit::Phase phase, double& width) {
   width = std::min(std::max(mixing_width * thickness, between_points), fitted.ending.radius);
 }
 
-/// Writes a positive value where the points around lie on one side.
-void add_lopsided_cells(const Fitted& fitted, double width, Ops& ops) {
+/// Writes a positive value where the points around lie on one side. `blur` adds a register's blur.
+void add_lopsided_cells(const Grid& grid, const auto& blur, Ops& ops) {
   ops.insert(ops.end(),
              {Combine{lopsided_name}, Pair{length_name, Pair::quotient, points_name, length_name}});
   for (int axis = 0; axis < 3; ++axis) {
-    add_outward(fitted.problem.grid, axis, ops);
+    add_outward(grid, axis, ops);
     ops.emplace_back(Pair{part_name, Pair::product, part_name, length_name});
-    add_blur(fitted, part_name, width, ops);
+    blur(part_name);
     add_square_to(lopsided_name, ops);
   }
-  add_blur(fitted, points_name, width, ops);
+  blur(points_name);
   ops.insert(ops.end(),
              {Map{Map::root, lopsided_name},
               Combine{lopsided_name, {{1, lopsided_name}, {-most_lopsided, points_name}}}});
   // Each surface still leans its own way, but the middle of a wall between two does not.
-  add_blur(fitted, lopsided_name, width, ops);
+  blur(lopsided_name);
 }
 
 void add_count_of_trusted(const std::string& trust, Ops& ops) {
@@ -113,12 +113,30 @@ void add_count_of_trusted(const std::string& trust, Ops& ops) {
                          fit::SumRegions{part_name}});
 }
 
+bool may_have_layers(const Fitted& fitted) {
+  return fitted.is_heart() && fitted.settings.regions == 0 &&
+         std::ranges::min(fitted.problem.grid.shape) > 1;
+}
+
+fit::Drop drop_of_measures() { return {{points_name, length_name, part_name, other_name}}; }
+
 }  // namespace
 
+Routine mark_one_sided_walls(const Fitted& fitted, fit::Phase phase, std::string into) {
+  double width = 0;
+  if (may_have_layers(fitted)) co_await measure_wall(fitted, phase, width);
+  Ops ops{Combine{lopsided_name}};
+  // After the checks there may be no coarse grid.
+  const auto blur = [&](const std::string& name) { add_blur(name, width, ops); };
+  if (width > 0) add_lopsided_cells(fitted.problem.grid, blur, ops);
+  ops.insert(ops.end(), {fit::Copy{lopsided_name, into}, Map{Map::positive, into},
+                         fit::Drop{{lopsided_name}}, drop_of_measures()});
+  std::ranges::move(ops, std::back_inserter(fitted.fit.ops));
+}
+
 Routine doubt_one_sided_walls(const Fitted& fitted) {
+  if (!may_have_layers(fitted)) co_return;
   const Grid& grid = fitted.problem.grid;
-  if (!fitted.is_heart() || fitted.settings.regions > 0 || std::ranges::min(grid.shape) == 1)
-    co_return;
   double lost = 0;
   for (const fit::Phase phase : fit::all_phases) {
     const std::vector<fit::Unknown> shown = fitted.trust().unknowns_of(phase);
@@ -132,11 +150,12 @@ Routine doubt_one_sided_walls(const Fitted& fitted) {
     };
     if (width > 0) {
       count_trusted();
-      add_lopsided_cells(fitted, width, ops);
+      const auto blur = [&](const std::string& name) { add_blur(fitted, name, width, ops); };
+      add_lopsided_cells(grid, blur, ops);
       add_unplacing(fitted.settings, shown, lopsided_name, ops);
       count_trusted();
     }
-    ops.emplace_back(fit::Drop{{points_name, length_name, part_name, other_name}});
+    ops.emplace_back(drop_of_measures());
     Values sums;
     co_await fitted.fit.add_up(std::move(ops), sums);
     const std::size_t after = sums.size() / 2;
@@ -147,8 +166,8 @@ Routine doubt_one_sided_walls(const Fitted& fitted) {
   fitted.ending.verdict.remark(
       Concern::one_sided_wall,
       "Where the wall is mapped on one side only, the fit shows the mean through the wall and not "
-      "its layers, so the trust there is under 0.5. Intervals hold there only if the layers are "
-      "alike. Points on the other side or within the wall would tell.");
+      "its layers, so the trust there is under 0.5. Points on the other side or within the wall "
+      "would tell.");
 }
 
 }  // namespace adhex::driver
