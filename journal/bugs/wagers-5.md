@@ -8,7 +8,7 @@
 
 **Fix.** Both count (`Program::count_electrodes`). The patch's trust is 0.76 again.
 
-**Test.** `durations/blanked_t_wave_lends_trust`, which is in the quick set.
+**Test.** `test_an_electrogram_that_is_mostly_blanked_counts_for_less`, and the long case `durations/blanked_t_wave_lends_trust`.
 
 **Cost.** Such an electrode also lends less to the conductivity, as before patches-4.
 

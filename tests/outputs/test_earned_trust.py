@@ -47,8 +47,9 @@ def fit_of(beat, *fields, job=JOB, **keys):
     return job.replace(kind="fit", beat=[BEAT | beat], fit=table | {"iterations": 16} | keys)
 
 
-def with_signals(local, **signals):
-    job = JOB.replace(signals=signals, time={"duration": 64, "trace_interval": 0.8}, beat=[BEAT])
+def with_signals(local, duration=64, **signals):
+    time = {"duration": duration, "trace_interval": 0.8}
+    job = JOB.replace(signals=signals, time=time, beat=[BEAT])
     clean = local.run(job).signals()
     return job, noisy(clean, 0.05 * clean.std())
 
@@ -93,6 +94,20 @@ def test_a_waveform_lends_trust_only_if_it_was_recorded_as_the_front_passed(loca
 
     passed = recorded.shape[1] * 2 // 5
     assert trust(slice(passed)) < 0.6 < 0.75 < trust(slice(passed, None))
+
+
+def test_an_electrogram_that_is_mostly_blanked_counts_for_less(local):
+    """It has the front, but little of what follows."""
+    places = CATHETER + [[x - 14, y, z] for x, y, z in CATHETER]
+    job, recorded = with_signals(local, duration=256, positions=places)
+
+    def trust():
+        fit = local.run(fit_of({"observed_signals": recorded}, "scale", job=job, iterations=4))
+        return np.median(fit["trust"][ON_THE_WAY])
+
+    whole = trust()
+    recorded[len(CATHETER) :, recorded.shape[1] // 10 :] = np.nan
+    assert 0.5 < trust() < whole - 0.1
 
 
 def test_an_ecg_places_no_patch_but_settles_a_lone_region(local):
