@@ -15,7 +15,7 @@
 | 40 or 90 times, 3 scarred sheets | 0.28 to 0.40, now 0.24 to 0.30 | 0.06 to 0.20, now 0.01 to 0.09 |
 | 4 uniform sheets | unchanged | 0 |
 
-**Not cured.** Between a few dozen times a scar is spread so widely that its slope is gentle. Up to 9% of such a sheet is still false and trusted.
+**Not cured.** Between a few dozen times a scar is spread so widely that its slope is gentle. That is [truth-20](truth-20.md).
 
 **Test.** `test_the_blurred_outline_of_a_scar_is_not_trusted`, and the case `dozen_electrograms_trust_a_false_outline`.
 

@@ -3,8 +3,10 @@
 A cell is false if it is over 20% off, as in bench/fit_rivals.py, and trusted above 0.5.
 """
 
+import importlib
 import logging
 import sys
+from pathlib import Path
 
 import adhex
 import numpy as np
@@ -17,6 +19,12 @@ SIGMA = 0.45  # of healthy tissue
 
 def cluster():
     return adhex.Cluster(nodes=1, threads=1)
+
+
+def bench():
+    """The module bench/fit_rivals.py, which draws random sheets."""
+    sys.path.append(str(Path(__file__).resolve().parents[4] / "bench"))
+    return importlib.import_module("fit_rivals")
 
 
 def site(x, y, **keys):
