@@ -23,7 +23,7 @@ import numpy as np
 import planted_slab
 import versus_build
 
-FETCH = "import adhex, sys; adhex.Cluster(sys.argv[1]).future({}).result(arrays={})"
+FETCH = "import adhex, sys; adhex.Cluster(sys.argv[1]).future(sys.argv[2]).result()"
 
 
 def heart(options: argparse.Namespace) -> versus_build.Job:
@@ -71,6 +71,7 @@ def compare(options: argparse.Namespace, name: str, cluster: Path) -> None:
     file.write_text(json.dumps(job))
     there = ["--cluster", str(cluster)]
     number = subprocess.check_output([options.adhex[-1], "submit", file, *there], text=True).strip()
+    shutil.rmtree(out, ignore_errors=True)
     subprocess.check_output([options.adhex[-1], "result", number, "--out", out, *there])
     first = hashes(out)
     for _ in range(options.runs):
@@ -80,9 +81,7 @@ def compare(options: argparse.Namespace, name: str, cluster: Path) -> None:
             timed(f"{label} check", [program, "check", file])
             timed(f"{label} result", [program, "result", number, "--out", out, *there])
             assert hashes(out) == first
-            for arrays in None, ["sigma_l"]:
-                fetch = [sys.executable, "-c", FETCH.format(number, arrays), cluster]
-                timed(f"{label} Python {arrays or 'all'}", fetch, package)
+            timed(f"{label} Python", [sys.executable, "-c", FETCH, cluster, number], package)
     shutil.rmtree(out)
 
 

@@ -209,7 +209,12 @@ class Preparation {
   }
 
   void for_each_block(const std::function<void(const Block&)>& visit) {
-    parallel_for(masks_.size(), threads_, [&](std::size_t place) {
+    // A block takes over 100 bytes for each cell while it is cut, so large ones get fewer threads.
+    constexpr std::size_t cells_at_once = std::size_t{1} << 24;
+    const std::size_t most =
+        std::clamp<std::size_t>(cells_at_once / job_.problem.partition().box(0).size(), 16, 32);
+    const int threads = std::min(formats::threads_for(threads_), static_cast<int>(most));
+    parallel_for(masks_.size(), threads, [&](std::size_t place) {
       const FlushSubnormals flush;
       const BlockId id = job_.problem.blocks[place].id;
       visit({id, block_cells(job_.problem, id, masks_[place]),

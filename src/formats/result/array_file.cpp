@@ -173,7 +173,7 @@ Canvas create_array_file(const std::filesystem::path& folder, const std::string&
   const bool is_streamed = frame.axes == 3;
   const auto map = is_streamed ? map_for_streaming : map_for_writing;
   Canvas canvas = canvas_at(map(path, end + tail.size()), offset, frame, format);
-  if (is_streamed) canvas.streamed_to = path;
+  if (is_streamed) canvas.streamed_to = std::make_shared<StreamedFile>(path);
   FileWriter file(path);
   file.write(0, std::as_bytes(std::span(head)));
   file.write(end, std::as_bytes(std::span(tail)));

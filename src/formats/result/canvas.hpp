@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -47,15 +48,24 @@ struct Excerpt {
   Values values;
 };
 
+/// A file whose values are written by Strip::paint().
+struct StreamedFile {
+  explicit StreamedFile(std::filesystem::path to) : path(std::move(to)) {}
+
+  std::filesystem::path path;
+  /// The system lets one thread write to a file at a time. If strips took turns slice by slice,
+  /// they would all move from file to file together, and only one file would ever be written to.
+  std::mutex turn;
+};
+
 /// Room for one value for each cell of a grid.
 struct Canvas {
   std::shared_ptr<char> mapping;  ///< Of the whole file, if it has one.
   double* data = nullptr;
   std::array<std::size_t, 3> strides{};
-  std::size_t component_stride = 1;  ///< To the room of the frame's next component.
-  /// If it is set, the mapping is only for reading, and Strip::paint() writes to this file.
-  std::filesystem::path streamed_to;
-  std::shared_ptr<Excerpt> excerpt;  ///< It may be null.
+  std::size_t component_stride = 1;           ///< To the room of the frame's next component.
+  std::shared_ptr<StreamedFile> streamed_to;  ///< If it is set, the mapping is only for reading.
+  std::shared_ptr<Excerpt> excerpt;           ///< It may be null.
 
   static Canvas in_c_order(double* data, const Frame& frame);
   double& operator[](const Index& cell) const {

@@ -89,7 +89,7 @@ class Slice {
 
   void write() const {
     std::optional<FileWriter> file;
-    if (!array_.streamed_to.empty()) file.emplace(array_.streamed_to);
+    if (array_.streamed_to) file.emplace(array_.streamed_to->path);
     std::span<const double> left = values_;
     for (std::size_t component = 0; !left.empty(); ++component) {
       for_each_stretch(grid_, axes_, box_, [&](const Index& cell, std::size_t count) {
@@ -157,12 +157,16 @@ Strip::Pieces Strip::pieces(const std::function<Values(const Block&)>& make) con
 
 void Strip::paint(const std::vector<Component>& components, double outside) const {
   constexpr std::size_t cache_line = 8;  // A piece's cells follow each other along z.
-  const int axis = components.front().canvas->axes_in_order(grid_)[2];
+  const Canvas& array = *components.front().canvas;
+  const int axis = array.axes_in_order(grid_)[2];
   const std::size_t planes = box_.extent(axis);
   const std::size_t thickness =
       std::max(usual_slice * planes / box_.size(), axis == 2 ? cache_line : 1);
-  // Writes to one file take turns, so further threads would only help to fill the slices.
-  parallel_for((planes - 1) / thickness + 1, std::min(threads_, 4), [&](std::size_t number) {
+  std::unique_lock<std::mutex> turn;
+  if (array.streamed_to) turn = std::unique_lock(array.streamed_to->turn);
+  // One thread writes while others fill their slices, which is slow if the axes change their order.
+  const int to_file = axis == 2 ? 4 : 2;
+  parallel_for((planes - 1) / thickness + 1, turn ? to_file : threads_, [&](std::size_t number) {
     Box box = box_;
     box.lo[axis] += static_cast<int>(number * thickness);
     box.hi[axis] = std::min(box.lo[axis] + static_cast<int>(thickness), box.hi[axis]);

@@ -106,7 +106,7 @@ TEST_P(Strips, PutEachValueInItsPlaceAndInItsExcerpt) {
 
 TEST_P(Strips, BlameThePlaceIfAFileCannotBeWritten) {
   const Canvas canvas = create_array_file(scratch.path(), "gone", {grid}, ArrayFormat::npy);
-  std::filesystem::remove(canvas.streamed_to);
+  std::filesystem::remove(canvas.streamed_to->path);
   EXPECT_THROW(paint({canvas}, 2), Unwritable);
 }
 
