@@ -243,7 +243,6 @@ std::vector<Share> Occupancy::shares(const LiveJob& live, const Plan& plan) cons
     if (crowd::is_large(plan.weights.size())) wanted += room_for_ghosts(live.demand, weight);
     shares.push_back({std::min(wanted, most), disk_for(live, weight, plan.placement.nodes[node]),
                       use.capacity().threads, most});
-    shares.back().speed = use.speed * use.measured;
   }
   // Room for a lost node's blocks means a shorter tape, and so more checkpoints to save. On a unit
   // that would slow every job, to spare a few jobs some recomputation.

@@ -20,8 +20,7 @@ struct Share {
   /// What it could give to a lost node's blocks as well; 0 if a spare or the headroom would.
   std::uint64_t most_memory = 0;
   bool unused = false;  ///< Holds its place in stored records.
-  double speed = 1;     ///< Of one thread against a typical core, as far as the leader knows it.
-  ADHEX_FIELDS(memory, disk, threads, most_memory, unused, speed)
+  ADHEX_FIELDS(memory, disk, threads, most_memory, unused)
 };
 
 /// Why the epoch before ended.

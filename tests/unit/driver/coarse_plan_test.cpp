@@ -26,7 +26,6 @@ Assignment full_size(std::uint32_t nodes) {
     std::swap(node_of.back(), node_of[mix(id) % node_of.size()]);
   }
   assignment.placement.nodes.resize(nodes);
-  assignment.shares.assign(nodes, {.threads = 4});
   assignment.job.fit.coarse = fit::coarsening_of(problem, 4);
   return assignment;
 }
@@ -59,18 +58,6 @@ TEST(CoarsePlan, TheFullSizeGridIsColumnsThatLieEvenlyOverTheNodes) {
     ASSERT_EQ(guests.size(), std::min(nodes, 64U));
     for (const auto& [node, count] : guests) EXPECT_EQ(count * guests.size(), 64U);
   }
-}
-
-TEST(CoarsePlan, SlowNodesGetNoBlockAndQuickOnesNoMoreThanTwiceTheirShare) {
-  Assignment assignment = full_size(48);
-  assignment.shares[0].speed = assignment.shares[20].speed = 0.6;
-  assignment.shares[30].speed = 1.2;
-  assignment.shares[47].speed = 5;
-  const std::map<std::uint32_t, int> guests = guests_on_nodes(assignment);
-  EXPECT_FALSE(guests.contains(0) || guests.contains(20));
-  EXPECT_EQ(guests.at(30), 2);
-  EXPECT_EQ(guests.at(47), 3);
-  for (const auto& [node, count] : guests) EXPECT_LE(count, node == 47 ? 3 : 2);
 }
 
 TEST(CoarsePlan, ItsDenseTapeHoldsTheWholeRunOnlyIfTheNodesHaveRoom) {
