@@ -252,6 +252,7 @@ void FakeServices::save(Run& run) {
   run.recording = true;
   Progress progress{epoch, run.saves, run.standing.position,
                     manifest_of(run.assignment, run.saves, "state")};
+  progress.state = stage_.state;
   if (stage_.inherits && run.assignment.progress) {
     const Manifest& earlier = run.assignment.progress->manifest;
     progress.manifest.items.push_back(earlier.items.back());

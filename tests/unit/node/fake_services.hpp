@@ -43,6 +43,7 @@ struct Stage {
   Lack lack = Lack::none;                                         ///< What each driver says.
   std::set<JobId> stranded;                                       ///< Theirs say that instead.
   std::set<NodeName> stuck;                                       ///< Jobs stand still there.
+  Bytes state;                                                    ///< That of every save.
   Duration save_every = 1s;
   bool inherits = false;     ///< Whether saves name an item of the epoch before.
   bool drifts = false;       ///< If so, an epoch that began on one machine can't save.

@@ -2,6 +2,7 @@
 
 #include "placement/occupancy.hpp"
 #include "saves/checkpoint_plan.hpp"
+#include "saves/job_state.hpp"
 #include "unit/node/fake_cluster.hpp"
 
 namespace adhex::node {
@@ -598,6 +599,26 @@ TEST(LittleMemory, AJobWaitsForANodeWithoutWhichItWouldRecomputeForHours) {
   EXPECT_THAT(cluster.status(id).waits_for, HasSubstr("nodes"));
   cluster.restart("n3");
   EXPECT_LT(recomputations_of(cluster.start_of(id).assignment), 3);
+}
+
+TEST(LittleMemory, SoDoesOneThatWakesMoreTilesThanWereGuessed) {
+  const Job job = larchmont_gradient({256, 256, 64}, {1, 1, 1});
+  FakeCluster cluster({.nodes = 4, .memory = room_for(1.001, job)});
+  cluster.memories["n3"] = room_for(3, job);
+  cluster.restart("n3");
+  cluster.world.run_for(10s);
+  cluster.kill("n3");
+  cluster.world.run_for(10s);
+  cluster.stage.state = saves::encode_state({.runs_densely = true});
+  const JobId id = cluster.submit(alice, job);
+  const NodeName first = cluster.start_of(id).assignment.placement.nodes.front();
+  cluster.world.run_for(5s);
+  cluster.restart(first);
+  cluster.world.run_for(2min);
+  EXPECT_EQ(cluster.stage.starts[id].size(), 1U);
+  EXPECT_THAT(cluster.status(id).waits_for, HasSubstr("nodes"));
+  cluster.restart("n3");
+  EXPECT_LT(recomputations_of(cluster.start_of(id, 2).assignment), 3);
 }
 
 TEST(LittleMemory, SoDoesOneThatHasLostThatNode) {
