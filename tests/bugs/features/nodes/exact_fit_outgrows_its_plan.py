@@ -37,7 +37,6 @@ with lab(NODES, disk_mib=4000 if CONTROL else 400 + 700 * x.size // NODES // 2**
     start(c, int(memory / NODES), [])
     id = c.submit(job)
 
-
     def ticks_until(test):
         """The nodes' processor time by then, and the job's status."""
         s = seen(c, id, test, 900)
