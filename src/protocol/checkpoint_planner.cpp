@@ -195,17 +195,19 @@ double CheckpointPlanner::Plan::time() const {
 }
 
 /// The coded shares were measured with a voltage and one gate. Further states are not rounded, and
-/// seldom rest, so they count in full.
+/// seldom rest, so they count in full. No job measures these shares, so its slack counts twice.
 double CheckpointPlanner::coded(double share) const {
   const Weight& blocks = blocks_.front();
   const double first_two = 2.0 * sizeof(double) * static_cast<double>(blocks.cells);
-  return std::lerp(1.0, std::min(share * slack(), 1.0),
+  return std::lerp(1.0, std::min(share * slack() * slack(), 1.0),
                    std::min(first_two / static_cast<double>(blocks.per_slot + 1), 1.0));
 }
 
+/// A job with no guess has cautious plans, and keeps them unless it outgrows even those. Its states
+/// may code far worse than those of the fronts that can be guessed.
 const Awake& CheckpointPlanner::awake() const {
   const Awake& seen = circumstances_.band.awake;
-  return seen.shares.empty() ? guess_ : seen;
+  return seen.shares.empty() || (guess_.shares.empty() && slack() == 1) ? guess_ : seen;
 }
 
 std::optional<int> CheckpointPlanner::evaluations() const {

@@ -94,7 +94,7 @@ CheckpointPlan::CheckpointPlan(const Assignment& assignment)
   };
   if (plan.time() > 1 || circumstances_.has_outgrown_a_plan() ||
       std::ranges::any_of(plan.budgets, rests_on_more)) {
-    guess_ = circumstances_.band.awake.shares.empty() ? guess_awake(job) : Awake();
+    guess_ = guess_awake(job);
     plan = choose().value();
   }
   budgets_ = plan.budgets;

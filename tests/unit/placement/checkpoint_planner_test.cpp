@@ -108,6 +108,19 @@ TEST(CheckpointPlanner, AFitPlansWithTheRoomOfTheVectorsThatItDoesNotHold) {
   EXPECT_EQ(plan_after(50).budgets[0].lent, plan_after({}).budgets[0].lent);
 }
 
+TEST(CheckpointPlanner, AJobWithNoGuessCountsOnWhatItHasSeenOnlyAfterAnOverrun) {
+  const Job job = larchmont_gradient({256, 256, 64}, {2, 2, 1});
+  const control::Demand demand = demand_of(job, {});
+  const Share machine{demand.total().least() * 9 / 8, any_disk};
+  const auto counts_on_band = [&](double slack) {
+    const CheckpointPlanner planner = demand.planner({.band = {guess_awake(job), slack}});
+    return planner.plan_on(1, machine).value().budgets[0].savings.any();
+  };
+  EXPECT_FALSE(counts_on_band(1));
+  EXPECT_TRUE(counts_on_band(1.05));
+  EXPECT_FALSE(counts_on_band(5));
+}
+
 /// Nothing is saved while a stretch between two checkpoints is recomputed.
 TEST(CheckpointPlanner, AJobThatSavesSpreadsItsCheckpointsEvenly) {
   const control::Demand demand = demand_of(larchmont_gradient({512, 512, 256}, {4, 4, 4}));
