@@ -83,10 +83,13 @@ Json list_of(const std::vector<T>& values, Json (*convert)(const T&)) {
 
 Json standing_json(const Standing& standing, JobKind kind) {
   const std::optional<Position>& saved = standing.saved;
-  return {{"phase", pass_of(standing.position, kind)},
+  // Blocks that load will go on from the saved step.
+  const bool loads = standing.position.phase == Phase::loading;
+  const Position at = loads ? saved.value_or(standing.position) : standing.position;
+  return {{"phase", pass_of(at, kind)},
           {"stage", name_of(standing.position.phase)},
           {"fit_phase", standing.fit_phase.empty() ? Json() : Json(standing.fit_phase)},
-          {"step", standing.position.step},
+          {"step", at.step},
           {"beat", standing.position.beat},
           {"beats_at_once", standing.beats_at_once},
           {"evaluation", standing.position.evaluation},

@@ -215,8 +215,12 @@ std::optional<int> CheckpointPlanner::evaluations() const {
 }
 
 bool CheckpointPlanner::has_band() const {
-  return terms_.sleeps && terms_.kind != JobKind::verify && !circumstances_.runs_densely &&
-         slack() < most_slack;
+  if (!terms_.sleeps || terms_.kind == JobKind::verify || circumstances_.runs_densely) return false;
+  if (slack() == 1) return true;
+  // A plan was outgrown. If hardly a tile has slept, the next could count only on the coding.
+  const Awake& seen = circumstances_.band.awake;
+  return slack() < most_slack &&
+         (seen.shares.empty() || awake_share_of_all(seen, slack(), blocks_).mean < 1);
 }
 
 std::uint64_t CheckpointPlanner::most_saved() const {

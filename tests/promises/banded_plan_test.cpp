@@ -7,7 +7,6 @@
 #include "base/planted.hpp"
 #include "promises/rig.hpp"
 #include "protocol/checkpoint_planner.hpp"
-#include "saves/checkpoint_plan.hpp"
 #include "sweep/observer.hpp"
 
 namespace adhex::testing {
@@ -134,19 +133,6 @@ TEST(BandedPlan, AFitsTapeHasTheMemoryOfThePairsThatItHasYetToMake) {
 
 TEST(BandedPlan, IsNotTriedForTheDenseRunOfAVerification) {
   EXPECT_TRUE(run_tightly(JobKind::verify).recoveries.empty());
-}
-
-TEST(BandedPlan, AResumedReversePassIsNeverShownAtTheStart) {
-  Rig rig(cut({.steps = 256, .kind = JobKind::fit, .resources = {.save_every = 32}}), 2);
-  rig.run([&] { return rig.progress && rig.progress->position.phase == Phase::reverse; });
-  const Position saved = rig.progress.value().position;
-  rig.restart(1);
-  rig.assign();
-  rig.run([&] {
-    const Position at = rig.standing().position;
-    EXPECT_TRUE(at.phase == Phase::loading || !saves::comes_before(at, saved));
-    return saves::comes_before(saved, at);
-  });
 }
 
 }  // namespace

@@ -124,11 +124,12 @@ TEST(CheckpointPlanner, AJobWithNoGuessCountsOnWhatItHasSeenOnlyAfterAnOverrun) 
 /// Nothing is saved while a stretch between two checkpoints is recomputed.
 TEST(CheckpointPlanner, AJobThatSavesSpreadsItsCheckpointsEvenly) {
   const control::Demand demand = demand_of(larchmont_gradient({512, 512, 256}, {4, 4, 4}));
-  const schedule::Shape shape = demand.planner().plan_on(4, small_machine).value().shape;
-  ASSERT_GT(recomputations(shape), 1.5);
+  const Share machine{small_machine.memory * 4 / 5, small_machine.disk, 4};
+  const schedule::Shape shape = demand.planner().plan_on(4, machine).value().shape;
+  ASSERT_GT(recomputations(shape), 2);
   schedule::Cursor cursor(shape, {});
   while (const auto action = cursor.next())
-    EXPECT_LE(action->end - action->first, 2 * shape.segments.rounds / shape.slots);
+    EXPECT_LE(action->end - action->first, shape.segments.rounds / 8);
 }
 
 TEST(CheckpointPlanner, ALimitHoldsTheSeamsOfAllThreadsOrTheKernelIsLean) {
