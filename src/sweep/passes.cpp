@@ -1,7 +1,6 @@
 #include "sweep/passes.hpp"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/planted.hpp"
 #include "model/grain.hpp"
@@ -279,30 +278,10 @@ AdjointGrain::RouteOf Passes::owned_route() const {
   return [this](const halo::Array&) -> const halo::Route& { return snapshots_.route(); };
 }
 
-/// The kernel rounds only the voltage, so the gates would be most of the ghosts' bytes. A coarse
-/// grid needs them no finer than that. See journal/coarse-on-a-cluster.md.
-void Passes::round_coarse_gates(int round) {
-  constexpr int bits = 22;
-  if (!op_.coarse || !problem_.sleeps) return;
-  const halo::Payload state = awake_part(model::Vector::state, round);
-  const halo::Route& route = snapshots_.route();
-  context_.timed(&Spent::packing, [&] {
-    for (std::size_t field = 1; field < state.arrays.size(); ++field) {
-      const double initial = equation_of(problem_).info().states[field].initial;
-      if (!std::isnormal(initial)) continue;
-      for (const halo::Route::Runs& part : route.parts()) {
-        if (state.tiles.has(part.tile))
-          state.arrays[field].field.round(route, part, std::ilogb(initial) - bits);
-      }
-    }
-  });
-}
-
 Routine Passes::fill_ghosts(Pass pass, int round) {
   const int step = steps_of(round).first_step;
   band_.wake(step);
   band_.observe(step, beat_.samples);
-  round_coarse_gates(round);
   ghosts_.begin(pass, round);
   co_await ghosts_.finish(pass, pass == Pass::forward && weighs());
   band_.decide(step);

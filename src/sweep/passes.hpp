@@ -81,7 +81,6 @@ class Passes {
   Routine load(int round, Bytes& coded);
   /// Its rounds [first, end).
   Routine first_sweep(int first, int end);
-  void round_coarse_gates(int round);
   /// A first sweep's exchange, round which the band decides what is awake.
   Routine fill_ghosts(halo::Pass pass, int round);
   /// Does the first round of `action_`, whose ghosts have been filled.

@@ -37,7 +37,6 @@ Routine Passes::begin_recomputing() {
   }
   if (!action_) co_return;
   band_.wake(steps_of(action_->first).first_step);
-  round_coarse_gates(action_->first);
   ghosts_.begin(Pass::recomputation, action_->first);
 }
 
