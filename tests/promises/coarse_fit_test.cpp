@@ -138,6 +138,7 @@ CutJob fit_of_a_strip() {
   settings.iterations = settings.timed_beats = 1;
   settings.staged = settings.automatic = true;
   settings.coarse = fit::coarsening_of(fit.job.problem, 2);
+  settings.coarse->round_steps = 8;  // As in a large job.
   validate(fit.job);
   return fit;
 }

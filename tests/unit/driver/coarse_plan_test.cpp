@@ -53,6 +53,7 @@ std::map<std::uint32_t, int> guests_on_nodes(const Assignment& assignment) {
 
 TEST(CoarsePlan, TheFullSizeGridIsColumnsThatLieEvenlyOverTheNodes) {
   ASSERT_EQ(full_size(1).job.fit.coarse.value().block_counts, (Index{8, 8, 1}));
+  EXPECT_EQ(full_size(1).job.fit.coarse.value().round_steps, 8);
   for (const std::uint32_t nodes : {1, 16, 64, 120, 128, 512}) {
     const std::map<std::uint32_t, int> guests = guests_on_nodes(full_size(nodes));
     ASSERT_EQ(guests.size(), std::min(nodes, 64U));
