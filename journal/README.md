@@ -189,6 +189,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 ## Files, the command and Python
 
 - [One strided view for every format](array-files.md)
+- [The client streams a result, and prepares a job in half the time](streamed-results.md)
 - [One reader of arrays and tables](one-reader.md)
 - [Read a table only where it has one meaning](tables.md)
 - [Labels, coordinates and flags are used or refused](labels-rule.md)
