@@ -39,6 +39,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [When a gradient is run again densely](dense-reruns.md)
 - [The width of the band](band-width.md)
 - [A fit computes only what it needs](tolerance.md)
+- [A fit's work on the job's own grid](fine-runs.md)
 - [Where a fit's time and memory go](fit-profile.md)
 - [Where a large fit's time goes, and what was won](fit-speed.md)
 - [Nodal quadrature: more accuracy from a cell](quadrature.md)

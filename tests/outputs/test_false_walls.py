@@ -116,3 +116,21 @@ def test_true_walls_do_not_rule_out_one_open_edge():
     false = abs(fit["sigma_l"] / 0.3 - 1) > 0.2
     assert false.mean() > 0.05
     assert (false & (fit["trust"] > 0.5)).mean() < 0.01
+
+
+@pytest.mark.parametrize("faces", [[0], [0, -1]])
+def test_blurs_on_the_coarse_grid_tell_a_wall_that_is_mapped_on_one_side(faces):
+    beat = {"stimulus": [STIMULUS | {"center": [2, 2, 2]}]}
+    grid = {"shape": [48, 48, 20], "spacing": 0.2}
+    tissue = {"sigma_l": 0.3, "sigma_t": 0.3}
+    keys = {"kind": "forward", "grid": grid, "time": {"duration": 28}, "tissue": tissue}
+    job = adhex.Job(keys | {"beat": [beat]})
+    keys = {"parameters": ["scale"], "bounds": {"scale": [0.5, 1.3]}, "coarse": 2, "iterations": 2}
+    with adhex.Cluster(nodes=1, threads=1) as local:
+        times = np.random.default_rng(0).normal(1.05 * local.run(job).activation(), 0.2)
+        beat["observed"] = np.full(times.shape, np.nan)
+        beat["observed"][..., faces] = times[..., faces]
+        fit = local.run(job.replace(kind="fit", beat=[beat], fit=keys))
+    assert all(row["gradient_norm"] is None for row in fit.info["history"])
+    trusted = (fit["trust"] > 0.5).mean()
+    assert trusted > 0.5 if len(faces) == 2 else trusted == 0
