@@ -7,7 +7,7 @@ stretched the latter. For the ventricles on 32 cores it took 7 s before and 12 s
 Reading the code and a profile showed where that went:
 
 - Each file got its room by `posix_fallocate`, which in memory takes every page, on one thread.
-- Values were stored through a mapping, in rows of 512 bytes. The system first zeroed each page: 17% of the processor's time.
+- Values were stored through a mapping, in rows of 512 bytes. The system first zeroed each page: 9% of the processor's time.
 - The residuals' file and the predicted map each fetched the whole recording and read the whole map, to keep one point in 1,600.
 - The report's plane has one value in every page of every file, so it read the whole folder back.
 - A uniform first guess is one piece that all blocks share, and it was fetched for each block. Each pass fetched the masks again.
