@@ -86,6 +86,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [One planner of checkpoints](one-checkpoint-planner.md)
 - [Plans that count what is in use](true-plans.md)
 - [Segments as long as each moment's memory allows](tapered-segments.md)
+- [A plan for each evaluation, by the tiles that woke](plans-by-evaluation.md)
 
 ## Recovery
 
