@@ -55,5 +55,5 @@ A fit of 14 iterations with a `memory_per_node` of 537 MiB, which is 1.35 times 
 | not built | why |
 |---|---|
 | ending the epoch as the forward pass ends, if the seen tiles exceed the plan | The plan's margins would end many sound epochs, and an overrun costs little more |
-| saving only every second checkpoint | It would give the second to the sixth gradient one recomputation, by a rough count. But a fault would then cost more than the work since the last save |
+| saving only every second checkpoint | It would halve the need for disk. But a fault would then cost more than the work since the last save |
 | saves in the middle of a recomputation | A save's number is its tick, which stands still there. With even checkpoints, such a stretch is at most about a tenth of a forward pass at full size |
