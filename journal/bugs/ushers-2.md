@@ -10,6 +10,6 @@
 
 **Tests.** `keepers/sparse_log_leaves_a_keeper_no_reserve`. `test_a_keeper_that_starts_with_little_room_still_holds_its_reserve` replaces the test of the sparse files.
 
-**The steady writer.** The reserve is free between one member's end and the next one's start, and a program that writes then takes it. Since the fix of [seats-2](seats-2.md), a full disk no longer ends a member, and `keepers/steady_writer_takes_a_keepers_reserve` holds.
+**The steady writer.** The reserve is free between one member's end and the next one's start, and a program that writes then takes it. Since the fix of [seats-2](seats-2.md), a full disk ends a member only at [its next snapshot](latches-8.md).
 
 **Left.** If the nodes restart while that program writes, it still takes their reserve: `keepers/steady_writer_stops_a_restart` is expected to fail. etcd makes its own files, so the room can't be handed from one member to the next. No fix was tried.
