@@ -2,6 +2,7 @@
 // sees only scalars. See two_grids.hpp.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "fit/optimiser.hpp"
@@ -30,10 +31,14 @@ struct Ruling {
 /// `history` has the accepted passes, from the first guess on.
 Ruling rule_on(const PassOutcome& outcome, const std::vector<Iteration>& history);
 
-/// The most iterations of the coarse descent in the first pass, whose anchor is the poorest.
+/// The most iterations of a pass's coarse descent, on a grid that is barely coarser and on this
+/// one.
 inline constexpr int coarse_iterations = 15;
-/// The same in a later pass.
-int later_iterations(const Coarsening& coarsening);
+int most_iterations(const Coarsening& coarsening);
+
+/// Whether the coarse `descent` has come so far from the run `before` that the two grids differ by
+/// more than it still gains.
+bool has_spent_anchor(std::span<const Iteration> descent, const Iteration& before);
 
 /// Whether a pass is likely to be the last, if the coarse descent has settled at this misfit.
 bool seems_last(const Iteration& before, double expected_misfit);

@@ -371,7 +371,8 @@ class Preparation {
     if (file_.kind == JobKind::fit) settle_fit(file_, beats_, job_, notes);
     const std::set<SourcePlace> continued = settle_sources(file_, beats_, job_, notes);
     if (signal_sites_ && file_.fits()) signal_sites_->settle(job_);
-    if (file_.kind == JobKind::fit) settle_coarse_grid(file_, shelf_, mask_, job_, notes);
+    if (file_.kind == JobKind::fit)
+      settle_coarse_grid(file_, shelf_, mask_, parameters_->stable_step(), job_, notes);
     settle_samples(file_, job_, notes);
     if (job_.fit.sampling) {
       const Spread along = parameters_->spread("sigma_l");

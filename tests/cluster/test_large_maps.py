@@ -25,17 +25,39 @@ def fit_to(job, observed, bounds, beat=None, **fit):
     return job.replace(kind="fit", beat=[beat], fit=fit)
 
 
-def test_the_passes_dig_no_scar_where_two_fronts_meet(run):
-    """One has run along the fibres, and the other across them."""
+@pytest.mark.parametrize("field", [None, "chi", "cm"])
+def test_the_passes_dig_no_scar_where_two_fronts_meet(run, field):
+    """One has run along the fibres, and the other across them. A field of the capacity scales the
+    conductivities too, so the fronts stay the same."""
     x, y, _ = 0.25 * np.indices((288, 128, 1))
     truth = 1 + 0.25 * np.sin(2 * np.pi * (x / 17 + 0.1)) * np.sin(2 * np.pi * (y / 15 + 0.3))
     sites = [PULSE | {"center": [*at, 0], "radius": 1.5} for at in ((3, 28), (40, 3))]
-    job = forward(x.shape, 0.25, 170, {"sigma_l": 0.28, "sigma_t": 0.07}, *sites)
-    times = run(job.replace(tissue={"sigma_l": 0.28 * truth, "sigma_t": 0.07 * truth})).activation()
+    capacity = 0.4 + x / 30 if field else 1
+    guess = {"sigma_l": 0.28 * capacity, "sigma_t": 0.07 * capacity}
+    given = {field: {"chi": 140, "cm": 0.01}[field] * capacity} if field else {}
+    job = forward(x.shape, 0.25, 170, guess | given, *sites)
+    true = {name: sigma * truth for name, sigma in guess.items()}
+    times = run(job.replace(tissue=true | given)).activation()
     noisy = np.random.default_rng(1).normal(times, 0.35)
     fit = run(fit_to(job, noisy, [0.3, 1.25], coarse=2, iterations=3))
     assert fit.info["history"][2]["gradient_norm"] is None
-    assert abs(np.log(fit["sigma_l"] / 0.28 / truth)).max() < 0.25
+    assert abs(np.log(fit["sigma_l"] / true["sigma_l"])).max() < 0.25
+
+
+@pytest.mark.parametrize("pinned", [False, True])
+def test_a_widened_coarse_front_meets_a_late_one_in_the_right_place(run, pinned):
+    """The coarse grid barely resolves this tissue, so its clock runs faster than the job's."""
+    x, y, _ = 0.25 * np.indices((200, 64, 1))
+    truth = 1 + 0.25 * np.sin(x / 3) * np.sin(y / 3)
+    site = PULSE | {"radius": 1.5, "pinned": pinned}
+    sites = site | {"center": [3, 8, 0]}, site | {"center": [47, 8, 0], "start": 80}
+    tissue = {"sigma_l": 0.05, "chi": np.full(x.shape, 140.0), "sigma_t": 0.05}
+    job = forward(x.shape, 0.25, 190, tissue, *sites)
+    true = tissue | {"sigma_l": 0.05 * truth, "sigma_t": 0.05 * truth}
+    noisy = np.random.default_rng(1).normal(run(job.replace(tissue=true)).activation(), 0.3)
+    fit = run(fit_to(job, noisy, [0.3, 1.3], coarse=2, iterations=2))
+    assert fit.info["history"][2]["gradient_norm"] is None
+    assert fit.info["history"][2]["rms"] < 0.33
 
 
 @pytest.mark.parametrize("delay", [0, 3])

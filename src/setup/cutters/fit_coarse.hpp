@@ -9,6 +9,6 @@ namespace adhex::setup {
 /// Once the blocks, the step, the beats and the objective are settled: takes the coarse grid that
 /// suits a sample of the first guess, if it pays.
 void settle_coarse_grid(const JobFile& file, ArrayShelf& shelf, const std::optional<Field>& mask,
-                        Job& job, Notes& notes);
+                        double stable_step, Job& job, Notes& notes);
 
 }  // namespace adhex::setup
