@@ -76,7 +76,7 @@ def meeting(seed: int, shape: tuple[int, int, int], sites: int, duration: float)
     return anisotropic_trial(job, guess, waves(random, place), random.normal(0, 0.2, shape), 0.3)
 
 
-def wall(seed: int) -> Trial:
+def wall(seed: int, points: int = 0) -> Trial:
     """Half a hollow ball at 0.25 mm, with a ventricle's tissue and a round scar in its wall."""
     random = np.random.default_rng(seed)
     place = np.moveaxis(np.indices((144, 144, 72)), 0, -1) * 0.25 - (17.9, 17.9, 0.1)
@@ -97,7 +97,12 @@ def wall(seed: int) -> Trial:
     job = paced_job(abs(radius - 14.5) < 3, 0.25, 75, in_wall(turn, 0.5) - place[0, 0, 0], 3)
     guess = {"sigma_l": 0.35, "sigma_t": 0.12, "fibres": fibres}
     noise = random.normal(0, 0.3, scar.shape)
-    return anisotropic_trial(job, guess, np.where(scar, 0.4, 1), noise, 0.1)
+    trial = anisotropic_trial(job, guess, np.where(scar, 0.4, 1), noise, 0.1)
+    if points:  # Only so many cells have a time.
+        times = trial.job["beat"][0]["observed"]
+        recorded = random.permutation(np.flatnonzero(np.isfinite(times)))
+        times.flat[recorded[points:]] = np.nan
+    return trial
 
 
 def slab(seed: int, fields: int) -> Trial:
@@ -172,6 +177,7 @@ CASES: dict[str, Callable[[int], Trial]] = {
     "meeting": partial(meeting, shape=(512, 512, 1), sites=3, duration=100),
     "meeting-in-depth": partial(meeting, shape=(256, 128, 48), sites=2, duration=55),
     "wall": wall,
+    "sparse-wall": partial(wall, points=1500),
     "thin-scar": partial(thin, channel=False),
     "channel": partial(thin, channel=True),
     "map": fine_sheet,
