@@ -84,8 +84,7 @@ void make_fit(Job& job, const BenchOptions& options) {
     return std::ranges::find(problem.parameters, name, &model::Parameter::name)->uniform.value();
   };
   const double diffusivity = model::planted_guess[1].second / (value("chi") * value("cm"));
-  const int stride =
-      fit::resolving_stride(problem, diffusivity, static_cast<double>(cells), job.fit.blur);
+  const int stride = fit::resolving_stride(problem, diffusivity, static_cast<double>(cells));
   if (stride == 1) return;
   const fit::Coarsening coarsening = fit::coarsening_of(problem, stride, diffusivity, problem.dt);
   if (fit::pays(problem, coarsening)) job.fit.coarse = coarsening;

@@ -24,8 +24,8 @@ bool may_coarsen(const model::Problem& problem, const Settings& settings);
 bool suits_coarse_grid(const model::Problem& problem, const Settings& settings);
 
 /// The widest stride at which a front still travels well, or 1. `diffusivity` is a typical cell's
-/// least, in mm^2/ms, and `cells` the number that are simulated. `blur` is the Settings'.
-int resolving_stride(const model::Problem& problem, double diffusivity, double cells, double blur);
+/// least, in mm^2/ms, and `cells` the number that are simulated.
+int resolving_stride(const model::Problem& problem, double diffusivity, double cells);
 
 /// For a problem that has its blocks and its time step. `diffusivity` is as above, and
 /// `stable_step` is the problem's longest at the fit's bounds.

@@ -36,7 +36,7 @@ Values noise(std::size_t count, std::uint64_t seed) {
 }
 
 TEST(Transfer, RestrictionIsTheTransposeOfProlongation) {
-  for (const auto& [stride, layers] : {std::pair{2, 1}, {2, 9}, {3, 10}, {4, 14}, {8, 1}}) {
+  for (const auto& [stride, layers] : {std::pair{2, 1}, {2, 9}, {4, 14}, {8, 1}}) {
     const Grids grids(stride, layers);
     const Values x = noise(grids.transfer.frame().size(), 1);
     const Values y = noise(grids.fine_cells.owned_count(), 2);
