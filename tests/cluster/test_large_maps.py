@@ -44,20 +44,18 @@ def test_the_passes_dig_no_scar_where_two_fronts_meet(run, field):
     assert abs(np.log(fit["sigma_l"] / true["sigma_l"])).max() < 0.25
 
 
-@pytest.mark.parametrize("pinned", [False, True])
-def test_a_widened_coarse_front_meets_a_late_one_in_the_right_place(run, pinned):
-    """The coarse grid barely resolves this tissue, so its clock runs faster than the job's."""
-    x, y, _ = 0.25 * np.indices((200, 64, 1))
-    truth = 1 + 0.25 * np.sin(x / 3) * np.sin(y / 3)
-    site = PULSE | {"radius": 1.5, "pinned": pinned}
-    sites = site | {"center": [3, 8, 0]}, site | {"center": [47, 8, 0], "start": 80}
-    tissue = {"sigma_l": 0.05, "chi": np.full(x.shape, 140.0), "sigma_t": 0.05}
-    job = forward(x.shape, 0.25, 190, tissue, *sites)
-    true = tissue | {"sigma_l": 0.05 * truth, "sigma_t": 0.05 * truth}
-    noisy = np.random.default_rng(1).normal(run(job.replace(tissue=true)).activation(), 0.3)
-    fit = run(fit_to(job, noisy, [0.3, 1.3], coarse=2, iterations=2))
-    assert fit.info["history"][2]["gradient_norm"] is None
-    assert fit.info["history"][2]["rms"] < 0.33
+def test_a_uniform_conductivity_beside_a_field_of_chi_gets_its_loss_back_too(run):
+    x, y, _ = 0.25 * np.indices((288, 128, 1))
+    truth = 0.28 * (1 + 0.25 * np.sin(x / 3) * np.sin(y / 3))
+    sites = [PULSE | {"center": [*at, 0], "radius": 1.5} for at in ((3, 28), (40, 3))]
+    tissue = {"sigma_l": 0.28, "sigma_t": 0.07}
+    job = forward(x.shape, 0.25, 170, tissue, *sites)
+    times = run(job.replace(tissue=tissue | {"sigma_l": truth})).activation()
+    keys = {"parameters": ["sigma_l"], "bounds": {"sigma_l": [0.1, 0.4]}, "coarse": 2}
+    beat = job.keys["beat"][0] | {"observed": np.random.default_rng(1).normal(times, 0.35)}
+    job = job.replace(kind="fit", beat=[beat], fit=keys | {"iterations": 1})
+    as_field = job.replace(tissue=tissue | {"chi": 140 + 1e-9 * x})
+    np.testing.assert_allclose(run(as_field)["sigma_l"], run(job)["sigma_l"], rtol=0.01)
 
 
 @pytest.mark.parametrize("delay", [0, 3])
