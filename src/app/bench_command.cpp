@@ -86,7 +86,7 @@ void make_fit(Job& job, const BenchOptions& options) {
   const double diffusivity = model::planted_guess[1].second / (value("chi") * value("cm"));
   const int stride = fit::resolving_stride(problem, diffusivity, static_cast<double>(cells));
   if (stride == 1) return;
-  const fit::Coarsening coarsening = fit::coarsening_of(problem, stride, diffusivity, problem.dt);
+  const fit::Coarsening coarsening = fit::coarsening_of(problem, stride, problem.dt);
   if (fit::pays(problem, coarsening)) job.fit.coarse = coarsening;
 }
 

@@ -3,10 +3,6 @@
 // A coarse cell lies at the centre of `stride` fine cells along each axis. It has blocks of
 // its own, which follow from the job alone. A large job has far fewer of them, since a coarse round
 // is so short that the messages between machines set its pace.
-//
-// A front that it would barely resolve is widened. A diffusivity that is w^2 times as large makes
-// any cell model's front w times as wide and as fast, so the grid has a clock of its own, on which
-// everything happens w times as early. Only the sources' numbers and the anchoring convert times.
 #pragma once
 
 #include <optional>
@@ -17,6 +13,9 @@
 namespace adhex::fit {
 
 inline constexpr int widest_stride = 8;
+/// A change of the fields is taken to move the coarse grid's times by this much more than the
+/// exact ones, since its long steps slow every front.
+inline constexpr double coarse_response = 1.05;
 
 /// Whether the model, its parameters and the unknowns allow a coarse grid.
 bool may_coarsen(const model::Problem& problem, const Settings& settings);
@@ -27,10 +26,9 @@ bool suits_coarse_grid(const model::Problem& problem, const Settings& settings);
 /// least, in mm^2/ms, and `cells` the number that are simulated.
 int resolving_stride(const model::Problem& problem, double diffusivity, double cells);
 
-/// For a problem that has its blocks and its time step. `diffusivity` is as above, and
-/// `stable_step` is the problem's longest at the fit's bounds.
-Coarsening coarsening_of(const model::Problem& problem, int stride, double diffusivity,
-                         double stable_step);
+/// For a problem that has its blocks and its time step. `stable_step` is its longest at the fit's
+/// bounds, or less.
+Coarsening coarsening_of(const model::Problem& problem, int stride, double stable_step);
 /// Whether a gradient on that grid costs little enough beside one of `problem`.
 bool pays(const model::Problem& problem, const Coarsening& coarsening);
 
@@ -39,8 +37,5 @@ void validate(const model::Problem& problem, const Coarsening& coarsening);
 
 /// Each beat's recording is a weighted map there. Its `blocks` are left empty.
 model::Problem coarsened(const model::Problem& problem, const Coarsening& coarsening);
-
-/// Takes the sources' numbers to the clock of a widened grid, or the gradient by them back.
-Values widened_sources(Values numbers, double widening);
 
 }  // namespace adhex::fit

@@ -51,12 +51,8 @@ struct Coarsening {
   Index block_counts{1, 1, 1};
   /// mm^2/ms. What its wider spacing takes from every diffusivity, which it is given back.
   double lost_diffusivity = 0;
-  /// Its fronts are so many times as wide and as fast as the job's. `dt` is on its own clock.
-  double widening = 1;
-  /// A change of the fields is taken to move its times by this multiple of the exact ones.
-  double response = 1.05;
-  ADHEX_FIELDS(stride, dt, round_steps, spacing, block_counts, lost_diffusivity, widening, response)
-  std::uint32_t unwritten_fields() const { return lost_diffusivity != 0 ? 0 : 3; }
+  ADHEX_FIELDS(stride, dt, round_steps, spacing, block_counts, lost_diffusivity)
+  std::uint32_t unwritten_fields() const { return lost_diffusivity != 0 ? 0 : 1; }
 };
 
 /// One of a source's numbers, as a fit moves it. Equal bounds hold it.

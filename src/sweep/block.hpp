@@ -130,8 +130,8 @@ class Block {
   /// The piece that is saved for a kept register of either grid.
   Routine piece_of(std::string kept, Values& piece);
   Routine restore(std::string kept, Values piece);
-  void coarsen_conduction(double widening);
-  Routine coarsen_inputs(double widening);
+  void coarsen_conduction();
+  Routine coarsen_inputs();
   Routine coarsen_fibres();
   Routine pull_on_cells(const Anchor& op, double offset, Values& pull);
 
@@ -197,7 +197,6 @@ class Block {
 
   std::optional<fit::Transfer> transfer_;
   std::optional<Frames> frames_;
-  double widening_ = 1;           ///< Of a coarse block: see fit::Coarsening.
   std::unique_ptr<Block> guest_;  ///< The coarse block that it hosts, if any.
   bool on_coarse_grid_ = false;
   std::uint64_t problem_fingerprint_ = problem_fingerprint();

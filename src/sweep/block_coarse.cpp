@@ -110,18 +110,14 @@ Routine Block::coarsen_fibres() {
 }
 
 // A conductivity gets its lost diffusivity back along the capacity, cell by cell.
-void Block::coarsen_conduction(double widening) {
+void Block::coarsen_conduction() {
   Values capacity(guest_->info_.cells, 1);
   const auto on_coarse_grid = [&](const model::Parameter& of) {
     return of.uniform ? Values(capacity.size(), *of.uniform) : guest_->get(of.name);
   };
   for (const model::Parameter& parameter : problem_->parameters) {
-    if (parameter.name != "chi" && parameter.name != "cm") continue;
-    Values values = on_coarse_grid(parameter);
-    capacity = zipped(std::move(capacity), values, std::multiplies());
-    if (parameter.name != "cm" || parameter.uniform) continue;
-    for (double& value : values) value /= widening * widening;
-    give_guest(parameter.name, std::move(values));
+    if (parameter.name == "chi" || parameter.name == "cm")
+      capacity = zipped(std::move(capacity), on_coarse_grid(parameter), std::multiplies());
   }
   for (std::size_t i = 0; i < problem_->parameters.size(); ++i) {
     const model::Parameter& parameter = problem_->parameters[i];
@@ -132,7 +128,7 @@ void Block::coarsen_conduction(double widening) {
   }
 }
 
-Routine Block::coarsen_inputs(double widening) {
+Routine Block::coarsen_inputs() {
   const Values ones(info_.cells, 1);
   Values volumes;
   co_await restrict(ones, volumes);
@@ -147,7 +143,7 @@ Routine Block::coarsen_inputs(double widening) {
     co_await restrict(get(name), sums);
     give_guest(name, zipped(std::move(sums), volumes, std::divides()));
   }
-  if (guest_) coarsen_conduction(widening);
+  if (guest_) coarsen_conduction();
   if (registers_.contains(fibre_parts[0])) co_await coarsen_fibres();
   for (const model::Beat& beat : problem_->beats) {
     for (const model::Stimulus& stimulus : beat.stimuli) {
@@ -199,13 +195,12 @@ Routine Block::run(const Coarsen& op) {
     const Bytes mask = Cells::pack_mask(
         grid, box, depth, [&](Index cell) { return volumes[around.index(cell)] > 0; });
     guest_.reset(new Block(std::move(coarse), *id, op.hosts, *this, mask));
-    guest_->widening_ = op.to->widening;
     for (int beat = 0; beat < std::ssize(problem_->beats); ++beat) {
       for (const std::string& name : {model::observed_name(beat), model::weights_name(beat)})
         give_guest(name, Values(guest_->info_.cells));
     }
   }
-  co_await coarsen_inputs(op.to->widening);
+  co_await coarsen_inputs();
 }
 
 Routine Block::run(const OnGrid& op) {
@@ -261,8 +256,8 @@ Routine Block::run(const Anchor& op) {
   Values& weights = guest_->registers_.at(model::weights_name(op.beat));
   for (std::size_t i = 0; i < times.size(); ++i) {
     const double weight = pulls[1][i] - pulls[0][i];
-    observed[i] = weight > 0 ? times[i] - op.response * pulls[0][i] / weight : NAN;
-    weights[i] = weight / (op.response * op.response);
+    observed[i] = weight > 0 ? times[i] - fit::coarse_response * pulls[0][i] / weight : NAN;
+    weights[i] = weight / (fit::coarse_response * fit::coarse_response);
   }
 }
 

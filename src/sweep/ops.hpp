@@ -239,14 +239,13 @@ struct Prolong {
 
 /// Writes the coarse grid's recording and weights for a beat. The times of its last Forward then
 /// have the residuals of the job's own, as a weighted mean round each coarse cell and times
-/// `response`.
+/// fit::coarse_response.
 struct Anchor {
   int beat = 0;
   double offset = 0;
   double total_weight = 1;
   std::vector<std::uint64_t> set_aside;
-  double response = 1;
-  ADHEX_FIELDS(beat, offset, total_weight, set_aside, response)
+  ADHEX_FIELDS(beat, offset, total_weight, set_aside)
 };
 
 /// Averages a register round each coarse cell, into one of the same name there.

@@ -72,7 +72,7 @@ CutJob coarse_fit(int iterations, bool with_source = false) {
   settings.staged = settings.automatic = true;
   settings.timed_beats = 2;
   if (with_source) add_source(fit.job);
-  settings.coarse = fit::coarsening_of(fit.job.problem, 2, 0.03, fit.job.problem.dt);
+  settings.coarse = fit::coarsening_of(fit.job.problem, 2, fit.job.problem.dt);
   settings.coarse->block_counts = {3, 2, 1};
   settings.coarse->round_steps = 1;
   validate(fit.job);
@@ -137,7 +137,7 @@ CutJob fit_of_a_strip() {
   fit::Settings& settings = fit.job.fit;
   settings.iterations = settings.timed_beats = 1;
   settings.staged = settings.automatic = true;
-  settings.coarse = fit::coarsening_of(fit.job.problem, 2, 1, fit.job.problem.dt);
+  settings.coarse = fit::coarsening_of(fit.job.problem, 2, fit.job.problem.dt);
   settings.coarse->round_steps = 8;  // As in a large job.
   validate(fit.job);
   return fit;

@@ -61,7 +61,7 @@ CutJob fit_on_a_coarse_grid() {
   fit::Settings& settings = made.job.fit;
   settings.staged = settings.automatic = true;
   settings.timed_beats = 1;
-  settings.coarse = fit::coarsening_of(made.job.problem, 2, 1, made.job.problem.dt);
+  settings.coarse = fit::coarsening_of(made.job.problem, 2, made.job.problem.dt);
   for (std::size_t i = 0; Hash & content : made.job.inputs.at(model::observed_name(0))) {
     const model::Problem& problem = made.job.problem;
     const Cells cells(problem.grid, problem.partition().box(problem.blocks[i].id),

@@ -20,7 +20,6 @@ class CoarseBlocks {
   /// Likewise.
   void drop(Ops& ops);
   const model::Problem& problem() const { return plan_.value().problem; }
-  double response() const { return runner_.assignment.job.fit.coarse.value().response; }
   /// Whether no bit has flipped in that.
   bool has_its_problem() const { return !plan_ || plan_->has_its_problem(); }
 

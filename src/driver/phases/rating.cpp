@@ -245,8 +245,7 @@ Routine Rating::add_density(Recording of, double worth, bool coarse, Ops& ops) {
   } else if (of.kind == model::Output::signals) {
     co_await count_electrodes(of.beat, own, ops);
   } else {
-    const double response = coarse ? fit_.coarse.response() : 1;
-    const sweep::Anchor on_coarse{of.beat, 0, 1 / (response * response)};
+    const sweep::Anchor on_coarse{of.beat, 0, 1 / (fit::coarse_response * fit::coarse_response)};
     ops.emplace_back(coarse ? sweep::Weigh{on_coarse, own} : fitted_.weighing(of, own));
     worth *= of.points;
   }

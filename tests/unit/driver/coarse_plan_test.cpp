@@ -26,7 +26,7 @@ Assignment full_size(std::uint32_t nodes) {
     std::swap(node_of.back(), node_of[mix(id) % node_of.size()]);
   }
   assignment.placement.nodes.resize(nodes);
-  assignment.job.fit.coarse = fit::coarsening_of(problem, 4, 1, problem.dt);
+  assignment.job.fit.coarse = fit::coarsening_of(problem, 4, problem.dt);
   return assignment;
 }
 
