@@ -1,15 +1,9 @@
-# sieves-1: a second movie still filled the smaller of two zones
+# sieves-1: an isotropic guess in m/s can hide a wrong anisotropy
 
-**Found** by a model working as a tester.
+**Open.** **Found** by a model working as a tester.
 
-**How it showed.** With the zones a, a and b, a movie started that b had no room for, and another user's `submit` waited.
+**How it showed.** Up to 61% of a sheet's cells were false and trusted.
 
-**Cause.** The fix of [ledgers-2](ledgers-2.md) counted the room that third copies would give up, though they were all in the other zone.
+**Cause.** `find_isotropy` wants equal conductivities, and each velocity is converted for its own direction.
 
-**Fix.** The only machine of one of two zones limits the room to its own.
-
-**Test.** `Disks.OfALoneZoneGainNothingFromThirdCopiesAndLimitNothingOnceDrained`, and `disks/second_movie_fills_the_smaller_zone`.
-
-**Cost.** None.
-
-**Left.** A smaller zone of several machines is still credited with third copies that may lie in the other.
+**Case.** `fits/velocities_hide_a_wrong_anisotropy`.

@@ -1,13 +1,9 @@
-# sieves-2: a drained zone's small disk refused jobs that fit
+# sieves-2: errors in the points' depth narrow a wall's predicted intervals
 
-**Found** by a model working as a tester.
+**Open.** **Found** by a model working as a tester.
 
-**How it showed.** After its only node was drained, a small zone still limited what `submit` took.
+**How it showed.** The 90% intervals held 48% of the times.
 
-**Cause.** The fix of [ledgers-2](ledgers-2.md) counted every zone with a member. The store counts those that take copies.
+**Cause.** `wall_under` takes the deepest point of the near side for one on the far side.
 
-**Fix.** Room is counted by zone only while two zones have a node that is not draining.
-
-**Test.** That of [sieves-1](sieves-1.md), and `disks/drained_zone_refuses_a_job_that_fits`.
-
-**Cost.** None. A first fix also left out zones that were down, and caused [pegs-1](pegs-1.md).
+**Case.** `fits/placing_errors_narrow_a_walls_intervals`.
