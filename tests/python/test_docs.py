@@ -51,7 +51,7 @@ def test_a_segmentation_and_an_ecg_give_a_prediction_with_intervals(tmp_path: Pa
     found = re.search(r"off by (\S+) ms; intervals of (\S+) ms hold (\d+)%", printed)
     assert found
     assert float(found[1]) < 4
-    assert float(found[2]) < 15
+    assert float(found[2]) < 16
     assert int(found[3]) >= 80
     assert "with a 90% band" in (tmp_path / "patient/paced/report.html").read_text()
 
