@@ -23,13 +23,33 @@ On `meeting`, each alone and over two seeds. Its `dt` is the default, so the sta
 | the shorter wait | 0.95 | 1 | 1 | 1.000 |
 | the end of a descent | 0.79 | 0.78 | 0.88 | 1.013 |
 
+That end had a cost, which a new seed showed. Its second pass now gained so little that the passes ended, while the residuals still correlated by 0.019. Ten exact iterations followed,
+for six times the cell-steps. So a pass that has halved such a pattern is followed by another, unless the field has sharp edges.
+
+All together, as multiples of before, on seeds 3 and 4. `meeting` has seeds 1 to 7, and is the only row with that last rule. The cell-steps also have the gains of [the runs on the job's grid](fine-runs.md) and of the coarse tape.
+
+| case | error | cell-steps | false trusted cells | exact iterations |
+|---|---|---|---|---|
+| `meeting` | 1.000 | 0.72 | 0 | 0 |
+| `meeting-in-depth` | 0.969 | 0.77 | 0 | 0 |
+| `slab` | 0.862 | 0.98 | 0 | 0 |
+| `sparse-wall` | 1.002 | 0.61 | 0 | 0 |
+| `thin-scar` | 0.997 | 0.94 | 0 | 49 for 45 |
+| `electrodes` | 1.000 | 0.83 | 1,933 for 1,927 | 8 for 7 |
+| `wall`, seeds 1 and 2 | 1.012 | 0.91 | 2 for 2 | 33 for 33 |
+
+Single seeds are up to 1.06 times as wrong, where a fit saved a pass: `slab` 1 and `meeting-in-depth` 2, both with fronts that were still widened. The false cells of `electrodes` are all in its even seed, whose field varies
+within the electrodes' distance. That fit does not converge on either build.
+
+On 32 quiet cores, in one run each, the planted slab of 11.8 million cells took 89 s with these changes and 93 s without. It kept its four runs and its error of 0.96%.
+
 ## What lost
 ### A stride of 3
-It is the prototype's largest lever, and it fails the rule. The ventricles' benchmark stops after three passes, and so does not show it.
+It is the prototype's largest lever, and it fails the rule. The ventricles' benchmark stops after three passes, and so does not show it. e8f8fd19 has this stride for sparse recordings, and the widening below.
 
 | | stride 2 | stride 3, fronts 1.23 times as wide |
 |---|---|---|
-| `ventricles-fit` on 32 quiet cores, one run each: seconds, error | 113, 0.193 | 72.5, 0.201 |
+| `ventricles-fit` on 32 quiet cores, one run each: seconds, error | 113, 0.193, with the stable step alone | 72.5, 0.201 |
 | `wall`, three iterations: error on two seeds | 0.181, 0.198 | 0.188, 0.206 |
 | `wall`, default iterations: error | 0.132, 0.161 | 0.148, 0.183 |
 | its runs and exact gradients | 28, 24 | 36, 34 |

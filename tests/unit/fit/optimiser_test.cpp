@@ -265,6 +265,16 @@ TEST(Passes, OneThatLosesAFrontIsRejectedAndOneThatSlowsItIsNot) {
   }
 }
 
+TEST(Passes, APatternThatStillFadesGetsAnotherBeforeExactGradients) {
+  const auto next_after = [](double earlier) {
+    const Iteration now{.number = 2, .loss = 1, .evaluated = {.misfit = 1, .correlation = 0.019}};
+    const PassOutcome outcome{now, 1, 1, true};
+    return rule_on(outcome, {{.loss = 1.08, .evaluated = {.correlation = earlier}}}).next;
+  };
+  EXPECT_EQ(next_after(0.1), Ruling::Next::pass);
+  EXPECT_EQ(next_after(0.03), Ruling::Next::exact_gradients);
+}
+
 TEST(Passes, ADescentEndsOnceItGainsLittleBesideWhatItsPassHasGained) {
   const auto spent_after = [](double gain, const Iteration& before) {
     std::vector<Iteration> descent{{.evaluations = 1, .loss = 1e9}};  // Of the pass before.
