@@ -332,7 +332,10 @@ void BandRule::decide(int period, const Departure& departure) {
 void BandRule::finish(const Departure& departure) {
   State& s = *state_;
   s.open();
-  if (!s.problem.rough && s.ends_near_threshold(departure)) s.holds = false;
+  // A trial's band errs by far more than this looks for, and its coarse grain would round some
+  // voltage of a large front to the threshold itself.
+  const bool is_trial = s.problem.rough || !s.width.checks_horizon;
+  if (!is_trial && s.ends_near_threshold(departure)) s.holds = false;
   s.seal();
 }
 
