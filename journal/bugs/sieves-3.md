@@ -1,15 +1,13 @@
-# sieves-3: the early preview went stale
+# sieves-3: usual spellings of a field's unit were still dropped
 
-**Found** by a model working as a tester.
+**Found** by a model that tested the fix of [wards-4](wards-4.md). Under `# sigma / mS cm-1`, or in `sigma-mS-per-cm.csv`, conductivities were ten times too high.
 
-**How it showed.** A fit with `save_every = 0` computed on while its archive was slow at a notice. `out-preview` kept iteration 50, and the last, 55, went to `out-preview-9d62c607`.
+**Cause.** The text was split at a list of marks, which lacked the slash, the hyphen, the tab and others. A superscript minus was no part of a unit.
 
-**Cause.** The fix that writes a preview after 20 s. The second preview found the first in its place, and took another name.
+**Fix.** A word is now whatever is not punctuation, with its exponent, so there is no list. `units: 0.1 S/m` is refused too. `tau_s1` and `tau_unit3` no longer are.
 
-**Fix.** It is still written beside the first, so that one of them is always whole. Then it takes the first's name, and that is deleted.
+**Tests.** `test_no_unit_in_a_fields_title_or_name_is_passed_over`, and the case `files/usual_spellings_of_a_fields_unit_are_dropped`.
 
-**Test.** `test_a_later_preview_takes_the_place_of_the_early_one`, and `fits/early_preview_goes_stale`.
+**Cost.** None was measured.
 
-**Cost.** None.
-
-**Left.** A kill between the two renames leaves both previews under longer names. If the first can't be renamed, both stay, and the message names the later.
+**Left.** A unit in the name of an HDF5 group, or in NIfTI's `intent_name`, is still passed over. `# Cardiac Unit, Leeds` and `# sigma in SI units` are refused until the job gives `:unit=`.

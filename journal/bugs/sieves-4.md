@@ -1,15 +1,11 @@
-# sieves-4: a fit that was upgraded after its search skipped the trial of weak sites
+# sieves-4: `adhex.ecg` refused a table that lists its own leads
 
-**Found** by a model working as a tester.
+**Found** by a model that tested the fix of [wards-3](wards-3.md), which caused it. `# leads: I, II, ...` above the same headings exited with 2.
 
-**How it showed.** 0.4.0 was told to end during a fit's error bars, and the new release finished it. A false scar at a weak stimulus, 9% of the tissue, was trusted.
+**Cause.** That remark has a cell for each column, so it became a row of names. Its first was "leads: I", and "leads" is no word of a lead's name.
 
-**Cause.** A fit chose the sites for its trial only in the epoch in which its search ended. One that went on from a saved `Ending` counted as past that, but 0.4.0 has no trial.
+**Fix.** Such a row loses its key, by the list of keys that attributes already have. Its names are still weighed.
 
-**Fix.** The `Ending` records that the sites have been examined. Those of earlier releases lack that field, so their sites are examined when the fit goes on.
+**Tests.** `test_no_row_of_a_table_of_leads_is_passed_over`, and the case `patients/list_of_leads_refuses_an_ecg`.
 
-**Test.** `Sources.AnUpgradeTriesTheSitesOfAFitWhoseSearchHasEnded`, and `upgrades/upgraded_trust_skips_the_weak_sites_trial`.
-
-**Cost.** One more field in a fit's state. Such a fit may search a second time, as any other does.
-
-**Left,** by reading. The old release's verdict stays, so a sentence of its trust may come twice. If its search saw a site nearly fail, the verdict says so, but only the trial takes trust away.
+**Cost.** None. A row such as `CH1, CH2, ...` above the names is still refused until the job describes the table.

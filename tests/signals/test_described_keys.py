@@ -295,8 +295,16 @@ def test_no_unit_in_a_fields_title_or_name_is_passed_over():
             *("mS/cm", "units: mS/cm; along", "sigma [mS/cm] along fibres", "sigma_mS_per_cm"),
             *("in mS cm-1. A scar", "\u00b5S / mm", "sigma (ms/cm)", "units: mmho/cm"),
             *("millisiemens per centimeter", "units: S/m\nunits: mS/cm", "S/m, or rather mS/cm"),
+            *("sigma / mS cm-1", "sigma / mS/cm", "sigma\tmS/cm", "mS cm\u207b\u00b9", "%mS/cm"),
+            *("// mS/cm", "sigma <mS/cm>", "sigma-mS-per-cm", "mS_cm-patient3", "units: 0.1 S/m"),
         ],
-        "tau_close": ["tau (s) of each cell", "seconds", "given in s, by cell", "unit: jiffy"],
+        "tau_close": [
+            "tau (s) of each cell",
+            "seconds",
+            "given in s, by cell",
+            "unit: jiffy",
+            "tau / s",
+        ],
     }.items():
         for title in titles:
             with pytest.raises(adhex.BadInputError, match="may give its unit"):
@@ -305,7 +313,8 @@ def test_no_unit_in_a_fields_title_or_name_is_passed_over():
             check(key, f"{title}\nlength_unit = cm")
     with pytest.raises(adhex.BadInputError, match=":unit=mS/cm"):
         check("sigma_l", "", "sigma_mS_cm.csv")
-    check("tau_close", "", "tau_s.csv")
+    for name in "tau_s.csv", "tau_s1.csv", "tau_unit3.csv":
+        check("tau_close", "", name)
 
 
 def test_a_fields_title_may_give_its_unit(run):
@@ -423,6 +432,7 @@ def test_no_row_of_a_table_of_leads_is_passed_over(row, is_above):
     with pytest.raises(adhex.BadInputError, match=row.split(",")[-1]):
         read(row, names) if is_above else read(names, row)
     assert read(names, ",".join(["mV"] * 6))[1] == read(names)[1]
+    assert read(f"# leads: {names}", names)[1] == read(names)[1]
 
 
 def test_a_table_of_leads_is_read_as_recorders_save_it():

@@ -207,6 +207,7 @@ bool take_names(const Row& row, const std::vector<std::string>& filled, Array& a
   const auto width = static_cast<std::size_t>(array.view.shape[1]);
   std::vector<std::string> cells = filled.size() == width ? filled : row.headings();
   const bool is_list = cells.size() == width && 2 * filled.size() > width;
+  if (is_list) cells.front() = without_key_of_names(cells.front());
   is_list ? array.lists.push_back({.names = std::move(cells)}) : void(array.title += row.joined());
   return is_list;
 }

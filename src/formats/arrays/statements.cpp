@@ -16,6 +16,10 @@
 namespace adhex::formats {
 namespace {
 
+constexpr const char* keys_of_names =
+    "(?:(?:lead|ch|channel|electrode|receiver)_)?(?:name|label)s?|"
+    "(?:lead|channel|electrode|receiver|column)s";
+
 constexpr std::size_t longest_line = 4096;  // std::regex recurses for each letter.
 
 constexpr const char* gain_keys = "gain|scale|scale_factor|conversion";
@@ -241,6 +245,14 @@ Statement read_statement(const std::string& line) {
   return as_caption(text);
 }
 
+std::string without_key_of_names(const std::string& cell) {
+  static const std::regex key = keyed(keys_of_names, "");
+  const std::size_t sign = cell.find_first_of(":=");
+  const bool has_key =
+      sign != std::string::npos && std::regex_match(excerpt(cell.substr(0, sign)), key);
+  return has_key ? std::string(trimmed(cell.substr(sign + 1))) : cell;
+}
+
 bool is_key_of_statement(const std::string& name) {
   const auto takes = [&](const char* value) {
     return read_statement(name + value).kind != Statement::unknown;
@@ -318,10 +330,7 @@ Words rows_of_codes(const std::vector<double>& codes, std::size_t rows) {
 }
 
 void take_remarks(const std::vector<Remark>& remarks, const Shape& shape, Metadata& metadata) {
-  static const std::regex of_names = keyed(
-      "(?:(?:lead|ch|channel|electrode|receiver)_)?(?:name|label)s?|"
-      "(?:lead|channel|electrode|receiver|column)s",
-      "");
+  static const std::regex of_names = keyed(keys_of_names, "");
   Words names;  // A second list of them may only count.
   for (const Remark& remark : remarks) {
     const Words& texts = remark.texts;

@@ -26,6 +26,9 @@ struct Statement {
 
 Statement read_statement(const std::string& line);
 
+/// The first name of a list, as "I" of "leads: I".
+std::string without_key_of_names(const std::string& cell);
+
 /// Whether a value under this name would be a rate, a unit, a frame, a gain or an offset.
 bool is_key_of_statement(const std::string& name);
 

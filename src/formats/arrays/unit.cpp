@@ -70,6 +70,8 @@ std::optional<Unit> parse_unit(std::string_view given) {
                                  {"\xce\xa9", "Ohm"},
                                  {"kohm", "kOhm"},
                                  {"\xc2\xb2", "2"},
+                                 {"\xc2\xb9", "1"},
+                                 {"\xe2\x81\xbb", "-"},
                                  {"\xc2\xb7", "*"},
                                  {" per ", "/"}}) {
     text = replaced(text, from, to);

@@ -14,18 +14,20 @@ namespace {
 /// The units of `wanted`'s quantity among the words of `line`, also as "mS_cm" or "ms/cm". One that
 /// is an ordinary word or letter too counts only where a unit is due, as in "(s)".
 Words units_in(const std::string& line, const std::string& wanted) {
-  static const std::regex weak("[a-zA-Z]|[unckM]s|second");
-  static const std::regex per(" ?/ ?|[ _]per[ _]");
+  static const std::regex weak("[a-zA-Z]1?|[unckM]s|second");
+  static const std::regex per("[ _-]per[ _-]");
+  // Whatever is not ASCII's punctuation, with an exponent as in "cm-1" or "cm^2".
+  static const std::regex word(R"([^ -/:-@\[-`{-~]+(?:(?:\^-?|\*\*-?|-)[12](?!\d))?)");
   std::string text = std::regex_replace(line, per, "/");
-  if (wanted == "S/m") text = replaced(text, "s/", "S/");
-  const Words words = pieces_of(text, " _#\"',;:=.()[]{}");
+  if (wanted == "S/m") text = replaced(replaced(text, " /", "/"), "s/", "S/");
+  const Words words{std::sregex_token_iterator(text.begin(), text.end(), word), {}};
   Words units;
   for (std::size_t i = 0; i < words.size(); ++i) {
     const std::string next = i + 1 < words.size() ? words[i + 1] : "?";
     for (const std::string& unit : {words[i], words[i] + '/' + next, words[i] + ' ' + next}) {
       if (!find_unit_change(unit, wanted)) continue;
       if (!std::regex_match(unit, weak) ||
-          std::regex_search(text, std::regex(R"(([(\[:=]| in )[ "']*)" + unit + R"(\b)")))
+          std::regex_search(text, std::regex(R"(([(\[<:=]| in | /)[ "']*)" + unit + R"(\b)")))
         units.push_back(unit);
     }
   }
@@ -221,7 +223,8 @@ double Hearing::number(const char* key, double otherwise) {
 
 std::string Hearing::unit_of_field(const std::string& wanted) const {
   static const std::regex stated(R"([# "'{]*(.*?)units?[ "':=]+(.*?)[ "'},]*)", std::regex::icase);
-  static const std::regex key("(^|[^a-z])units?(?![a-z])", std::regex::icase);
+  static const std::regex key("(^|[^a-z])units?(?![a-z0-9])", std::regex::icase);
+  static const std::regex scaled(R"(units?[ "':=]+\d)", std::regex::icase);  // As "0.1 S/m".
   if (wanted.empty() || wanted == "1") return {};
   std::string text = array_.title;
   for (const NameList& row : array_.lists) text += fmt::format("{}\n", fmt::join(row.names, " "));
@@ -234,7 +237,8 @@ std::string Hearing::unit_of_field(const std::string& wanted) const {
     if (is_stated && unit.empty() && found.length(1) == 0 && find_unit_change(found.str(2), wanted))
       unit = found[2];
     Words named = units_in(line, wanted);
-    if (named.empty() && !is_stated && std::regex_search(line, key)) named.emplace_back("?");
+    if (!is_stated && std::regex_search(line, named.empty() ? key : scaled))
+      named.emplace_back("?");
     for (const std::string& one : named) {
       if (is_same_unit(one, unit.empty() ? wanted : unit)) continue;
       bad_input(

@@ -1,8 +1,10 @@
 // The rule alone, told of voltages and crossings that the tests make up.
 #include <gtest/gtest.h>
 
+#include "model/band/choice.hpp"
 #include "model/band/lone_cell.hpp"
 #include "model/band/rule.hpp"
+#include "model/tissue.hpp"
 
 namespace adhex::model {
 namespace {
@@ -89,6 +91,20 @@ TEST(BandRule, FailsIfAVoltageReachesATileBeforeItWakesAndASaveKeepsThat) {
   restored.rule.restore(ruled.rule.save());
   EXPECT_FALSE(restored.rule.holds());
   EXPECT_EQ(restored.rule.mask().lives, ruled.rule.mask().lives);
+}
+
+TEST(BandRule, AVoltageThatEndsAtTheThresholdFailsNoTrialsBand) {
+  const Problem problem = strip();
+  const double threshold = problem.parameters[threshold_parameter].uniform.value();
+  const auto holds_with = [&](const BandWidth& width) {
+    Ruled ruled(problem);
+    ruled.rule.start(0, width);
+    ruled.rule.finish(
+        [&](const Box& /*cells*/, double rest) { return std::abs(threshold - rest); });
+    return ruled.rule.holds();
+  };
+  EXPECT_FALSE(holds_with(BandWidth()));
+  EXPECT_TRUE(holds_with(narrowest_width(problem).value()));
 }
 
 TEST(BandRule, ATileFreezesOnlyFarFromAStalledFrontAndOnItsPlateau) {
