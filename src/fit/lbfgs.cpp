@@ -6,6 +6,7 @@
 #include "fit/preconditioner.hpp"
 #include "fit/registers.hpp"
 #include "fit/search.hpp"
+#include "fit/site_slant.hpp"
 #include "fit/turn.hpp"
 #include "model/sources.hpp"
 
@@ -57,7 +58,7 @@ class Lbfgs final : public Descent {
     if (state_.stage == Stage::judge && !settings_.sources.empty())
       request.ops.emplace_back(SumEntries{model::gradient_name(model::sources_name)});
     if (state_.stage == Stage::evaluate || state_.stage == Stage::finish)
-      add_sources(kept_in(settings_.site_regions, sources_in_hand()), request.ops);
+      add_sources(sources_at(settings_, sources_in_hand()), request.ops);
     for (const Unknown& unknown : settings_.unknowns) add_ops(unknown, request.ops);
     if (anisotropy_ && state_.stage == Stage::judge)
       request.ops.emplace_back(CountCrossed{*anisotropy_, state_.search.crossed_above()});
@@ -271,7 +272,7 @@ class Lbfgs final : public Descent {
     Trial trial{state_.evaluated, state_.penalty, state_.penalty};
     trial.whole.sources = sources_in_hand();
     trial.whole.source_slopes =
-        free_slopes_in(settings_.site_regions, trial.whole.sources,
+        free_slopes_at(settings_, trial.whole.sources,
                        {sums.begin(), sums.begin() + std::ssize(settings_.sources)});
     sums = sums.subspan(settings_.sources.size());
     for (const Unknown& unknown : settings_.unknowns) {
@@ -362,8 +363,10 @@ Values first_sources(const Settings& settings) {
 
 std::unique_ptr<Descent> make_descent(const Settings& settings, const Bytes& state,
                                       Beginning beginning) {
+  Settings own = settings;
+  own.sources = free_ranges(settings.sources);
   return std::make_unique<Lbfgs>(
-      settings, state.empty() ? State{.search = Search(settings)} : decode<State>(state),
+      std::move(own), state.empty() ? State{.search = Search(settings)} : decode<State>(state),
       beginning);
 }
 

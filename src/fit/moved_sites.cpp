@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "fit/site_slant.hpp"
 #include "model/sources.hpp"
 
 namespace adhex::fit {
@@ -18,8 +19,9 @@ const std::string cure_without_map =
 constexpr double bent_round_fence = 4;
 
 /// Whether a coordinate is that near a bound which is not the grid's own.
-bool is_on_fence(double place, const SourceRange& range, double lo, double hi, double near) {
-  return range.bounds[0] < range.bounds[1] && std::ranges::any_of(range.bounds, [&](double bound) {
+bool is_on_fence(double place, const std::array<double, 2>& bounds, double lo, double hi,
+                 double near) {
+  return bounds[0] < bounds[1] && std::ranges::any_of(bounds, [&](double bound) {
            return bound > lo + near && bound < hi - near && std::abs(place - bound) <= near;
          });
 }
@@ -136,7 +138,11 @@ std::vector<FencedSite> fenced_sites(const model::Problem& problem,
       if (!site.smooth) continue;
       const double edge = site.smooth->edge;
       const bool is_stopped = std::ranges::any_of(Index{0, 1, 2}, [&](int axis) {
-        return is_on_fence(sources[axis], ranges[axis], grid.origin[axis], last[axis], edge / 20);
+        const SourceRange& range = ranges[axis];
+        const double near = edge / 20;
+        return is_on_fence(sources[axis], range.bounds, grid.origin[axis], last[axis], near) ||
+               (range.slant && is_on_fence(slanted(*range.slant, sources, axis),
+                                           range.slant->bounds, -INFINITY, INFINITY, near));
       });
       if (is_stopped && sources[model::source_start] != model::never) {
         site.center = {sources[0], sources[1], sources[2]};

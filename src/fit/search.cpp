@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "fit/objective.hpp"
+#include "fit/site_slant.hpp"
 #include "fit/turn.hpp"
 #include "model/sources.hpp"
 
@@ -139,7 +140,7 @@ Search::Next Search::judge_in_stage(const Trial& trial, const Settings& settings
                       length_,
                       trial.weight,
                       trial.on_bound};
-  iteration.sources = kept_in(settings.site_regions, trial.whole.sources);
+  iteration.sources = sources_at(settings, trial.whole.sources);
   iteration.smoothing = smoothing();
   const auto is_finite = [](double value) { return std::isfinite(value); };
   const bool finite = is_finite(iteration.loss) && is_finite(iteration.gradient_norm) &&
@@ -236,7 +237,7 @@ bool Search::has_settled(const Settings& settings) const {
 Search::Next Search::shorten(const Trial& trial, double loss, const Settings& settings) {
   const double slope = promised(trial);
   const bool moved = trial.record[Record::ss] > 0 ||
-                     kept_in(settings.site_regions, trial.whole.sources) != history_.back().sources;
+                     sources_at(settings, trial.whole.sources) != history_.back().sources;
   if (++rejected_ < (whole_ ? most_rejected_shifts : most_rejected) && moved) {
     const double share = -slope / (2 * (loss - history_.back().loss - slope));
     length_ *= share > 0.1 ? std::min(share, 0.5) : 0.1;

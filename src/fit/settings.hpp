@@ -55,13 +55,22 @@ struct Coarsening {
   std::uint32_t unwritten_fields() const { return lost_diffusivity != 0 ? 0 : 1; }
 };
 
+/// Bounds on the sum of a centre's coordinate and multiples of the other two. See site_slant.hpp.
+struct Slant {
+  Point tilt{};  ///< 0 for that coordinate itself.
+  std::array<double, 2> bounds{};
+  ADHEX_FIELDS(tilt, bounds)
+};
+
 /// One of a source's numbers, as a fit moves it. Equal bounds hold it.
 struct SourceRange {
   double first = 0;
   std::array<double, 2> bounds{};
   double unit = 1;     ///< A change that alone would add about half a ms^2 to the misfit.
   double longest = 0;  ///< The most that an iteration changes it.
-  ADHEX_FIELDS(first, bounds, unit, longest)
+  std::optional<Slant> slant;
+  ADHEX_FIELDS(first, bounds, unit, longest, slant)
+  std::uint32_t unwritten_fields() const { return slant ? 0 : 1; }  ///< As for a Beat.
 };
 
 /// Another way for a beat to start, whose front may enter from outside. See starts.hpp.

@@ -70,7 +70,10 @@ struct Fence {
   Point lo{-INFINITY, -INFINITY, -INFINITY};
   Point hi{INFINITY, INFINITY, INFINITY};
   bool may_grow = true;
+  std::optional<fit::Slant> slant;
+  int slanting_axis = 0;
 
+  /// Within `lo` and `hi`.
   Point nearest_to(Point place) const {
     for (int axis = 0; axis < 3; ++axis) place[axis] = std::clamp(place[axis], lo[axis], hi[axis]);
     return place;

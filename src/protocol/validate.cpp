@@ -312,6 +312,10 @@ void validate_ranges(const std::vector<fit::SourceRange>& ranges) {
     if (!(range.bounds[0] <= range.first && range.first <= range.bounds[1] && range.longest >= 0 &&
           std::isfinite(range.first)))
       bad_input("a source's number lies outside its bounds");
+    if (!range.slant) continue;
+    finite("the tilt of a source's bounds", range.slant->tilt);
+    if (!(range.slant->bounds[0] <= range.slant->bounds[1]))
+      bad_input("a source's slanting bounds leave it no place");
   }
 }
 

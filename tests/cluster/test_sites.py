@@ -312,9 +312,20 @@ def test_a_site_that_is_given_beside_a_gap_moves_along_it(told: Any) -> None:
     assert "was stopped" not in result["verdict"]
 
 
+@pytest.mark.parametrize(
+    ("tilt", "true", "told"), [(1, (5.6, 3.6, 0), (4.2, 5, 0)), (0.4, (7, 3.3, 0), (5, 4.3, 0))]
+)
+def test_a_site_that_is_given_beside_a_slanting_gap_moves_along_it(
+    tilt: float, true: Any, told: Any
+) -> None:
+    x, y, _ = np.indices((48, 40, 1))
+    result = fit_beside_a_gap(tilt * (x - 22) + y - 22, true, told)
+    assert sources(result)[0]["center"][:2] == pytest.approx(true[:2], abs=0.15)
+
+
 def test_a_site_that_is_stopped_beside_a_gap_costs_the_trust_round_it() -> None:
     x, y, _ = np.indices((48, 40, 1))
-    result = fit_beside_a_gap(x + y - 44, (5.6, 3.6, 0), (4.2, 5, 0))
+    result = fit_beside_a_gap(x + y - 44, (5, 5.6, 0), (4.2, 5, 0))
     assert "Stimulus 0 of beat 0 was stopped" in result["verdict"]
     trust = np.load(result["folder"] / "trust.npy")
     assert not trust[12:24, 12:24].any()

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <set>
 
+#include "fit/site_slant.hpp"
 #include "model/sources.hpp"
 #include "setup/cutters/distances.hpp"
 #include "setup/cutters/fitted_points.hpp"
 #include "setup/doubts/islands.hpp"
 #include "setup/doubts/sketch.hpp"
+#include "setup/sites/slanting_fence.hpp"
 
 namespace adhex::setup {
 namespace {
@@ -134,6 +137,8 @@ Fence fence_of(const model::Stimulus& source, const std::vector<TimedPoint>& poi
   const Index middle = nearest_cell(grid, source.center);
   const auto away = [&](Index cell) { return distance(grid.position(cell), source.center); };
   double clearance = reach;  // A site that is given nearer may stay as near, all along the wall.
+  const Fence of_edges = fence;
+  std::vector<Point> walls;
   for (const double reaches : looked_at) {
     Index around;
     for (int axis = 0; axis < 3; ++axis)
@@ -147,9 +152,21 @@ Fence fence_of(const model::Stimulus& source, const std::vector<TimedPoint>& poi
       clearance = std::min(clearance, away(cell));
       keep_off(grid.position(cell), source.center, clearance, smooth.edge / 4, fence);
       fence.may_grow = false;
+      walls.push_back(grid.position(cell));
     }
   }
+  for (const double reaches : std::views::reverse(looked_at)) {
+    const Clearance wanted{source.center, clearance, smooth.edge / 4};
+    if (auto along = slanting_fence(of_edges, walls, wanted, reaches * reach)) return *along;
+  }
   return fence;
+}
+
+bool is_within(const Fence& fence, const Point& place) {
+  if (fence.nearest_to(place) != place) return false;
+  if (!fence.slant) return true;
+  const double sum = fit::slanted(*fence.slant, place, fence.slanting_axis);
+  return sum >= fence.slant->bounds[0] && sum <= fence.slant->bounds[1];
 }
 
 }  // namespace adhex::setup

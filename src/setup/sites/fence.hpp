@@ -9,9 +9,12 @@
 
 namespace adhex::setup {
 
-/// For a source's centre: bounds along each axis, within which it paces no tissue that its front
-/// could reach only by a detour, unless one of the `points` there is early. Most are infinite.
+/// For a source's centre: bounds along each axis or a wall, within which it paces no tissue that
+/// its front could reach only by a detour, unless one of the `points` there is early. Most are
+/// infinite.
 Fence fence_of(const model::Stimulus& source, const std::vector<TimedPoint>& points,
                const Grid& grid, const std::optional<Field>& mask);
+
+bool is_within(const Fence& fence, const Point& place);
 
 }  // namespace adhex::setup

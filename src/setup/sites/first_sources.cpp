@@ -319,7 +319,7 @@ class Placer {
     const auto front =
         entering_front(spec.stimulus, std::move(points), front_shape(spec.stimulus.center),
                        diagonal_of(problem_.grid));
-    if (!front || spec.fence.nearest_to(front->center) != front->center) return;
+    if (!front || !is_within(spec.fence, front->center)) return;
     if (const auto zero = known_zero()) spec.start = std::max(front->time - *zero, 0.0);
     enter(spec, front->center, 1 / front->slowness);
   }

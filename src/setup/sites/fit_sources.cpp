@@ -3,6 +3,7 @@
 #include "fit/lbfgs.hpp"
 #include "model/sources.hpp"
 #include "setup/cutters/distances.hpp"
+#include "setup/sites/slanting_fence.hpp"
 
 namespace adhex::setup {
 namespace {
@@ -53,7 +54,9 @@ class Ranges {
         delay_(std::sqrt(static_cast<double>(beat.stimuli.size())) * telling_delay(beat)) {}
 
   std::array<fit::SourceRange, model::source_numbers> all() const {
-    return {along(0), along(1), along(2), of_start(), of_radius(), of_speed()};
+    std::array ranges{along(0), along(1), along(2), of_start(), of_radius(), of_speed()};
+    add_slant(fence_, std::span(ranges).first<3>());
+    return ranges;
   }
 
  private:
