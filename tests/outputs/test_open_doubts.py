@@ -185,6 +185,18 @@ def test_tissue_far_slower_than_its_guess_is_trusted_only_behind_a_stated_filter
     assert ("far slower than its first guess" in fit.info["verdict"]) != bool(stated)
 
 
+@pytest.mark.parametrize("told", [0, 4])
+def test_a_beat_that_begins_early_behind_a_found_zero_phase_filter_has_no_trust(cluster, told):
+    """The filter is a mild one, but a steeper one with faster tissue would look the same."""
+    job = ecg(cluster, lambda rows: signal.filtfilt(*signal.butter(1, 50, fs=1000), rows))
+    beat = job.keys["beat"][0] | {"stimulus": [site(5, 7, start=told)], "signal_offset": 0}
+    fit = cluster.run(job.replace(beat=[beat]))
+    again = cluster.run(job.replace(beat=[beat], fit={"continue_from": fit}))
+    for result in fit, again:
+        assert ("earlier than the job says" in result.info["verdict"]) == bool(told)
+        assert result["trust"].any() != bool(told)
+
+
 @pytest.mark.parametrize("kind", [causal_filter, late_clock])
 def test_a_preview_hands_on_the_filter_and_the_clock(cluster, kind):
     job = kind(cluster)

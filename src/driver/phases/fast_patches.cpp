@@ -62,10 +62,11 @@ Routine mark_bent_tissue(const Fitted& fitted, double fields, double sum_of_rati
   const double least = usual + fields * model::log(least_wake_excess);
   ops.emplace_back(sweep::Copy{fast_name, wake});
   add_surroundings(fitted, wake, background, ops);
-  ops.insert(ops.end(), {Combine{ratio_name, {{1, ratio_name}}, -least},
-                         Map{Map::positive, ratio_name}, Pair{wake, Pair::product, wake, ratio_name},
-                         Combine{fast_name, {{1, fast_name}, {1, wake}}},
-                         Map{Map::positive, fast_name}, fit::Drop{{wake}}});
+  ops.insert(
+      ops.end(),
+      {Combine{ratio_name, {{1, ratio_name}}, -least}, Map{Map::positive, ratio_name},
+       Pair{wake, Pair::product, wake, ratio_name}, Combine{fast_name, {{1, fast_name}, {1, wake}}},
+       Map{Map::positive, fast_name}, fit::Drop{{wake}}});
 }
 
 }  // namespace

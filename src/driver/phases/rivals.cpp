@@ -203,7 +203,7 @@ Routine try_rivals(const Fitted& fitted) {
   if (!fitted.is_heart() || unknowns.empty() || fitted.ending.has_weak_site ||
       fitted.ending.has_open_trial)
     co_return;
-  std::string fault = doubt_of_filter(fitted.problem, fitted.ending);
+  std::string fault = doubt_of_filter(fitted.problem, fitted.settings, fitted.ending);
   if (fault.empty()) co_await doubt_slow_tissue(fitted, fault);
   if (!fault.empty()) {
     co_await fitted.fit.settle(fitted.distrusting(unknowns));

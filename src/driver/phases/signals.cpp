@@ -26,6 +26,7 @@
 #include "driver/phases/own_search.hpp"
 #include "driver/phases/rival_search.hpp"
 #include "driver/phases/side_search.hpp"
+#include "fit/lbfgs.hpp"
 #include "fit/objective.hpp"
 #include "model/observables/delay.hpp"
 #include "model/observables/names.hpp"
@@ -47,6 +48,10 @@ constexpr double undecided_loss = 1.15;
 
 /// A zero-phase filter with a lower cutoff rings for as long as a beat lasts, and from before it.
 double ringing_hertz(int order) { return std::max(35, 10 * order); }
+
+/// ms. Behind a zero-phase filter, a beat that is earlier by this has conductivities about a sixth
+/// too low. See journal/bugs/truth-19.md.
+constexpr double telling_lead = 2;
 
 /// ms. Two fits whose stimuli all start this close together have found the same clock.
 constexpr double same_time = 0.25;
@@ -97,6 +102,23 @@ Values onsets_in(const saves::Ending& search, model::Problem problem) {
     }
   }
   return onsets;
+}
+
+/// ms by which a search has the beat begin sooner than the job does, on the recording's clock.
+double lead_on_job(int beat, model::Problem problem, const fit::Settings& settings,
+                   const saves::Ending& search) {
+  const model::Term& term = problem.beats[beat].signals.value();
+  if (term.offset_rule == model::Term::Offset::fitted || search.history.empty()) return 0;
+  const double later_clock = search.beats[beat].outcome.signal_offset - term.offset;
+  const auto start_with = [&](const Values& sources) {
+    place_sources(sources, problem);
+    double start = problem.steps * problem.dt;
+    for (const model::Stimulus& site : problem.beats[beat].stimuli)
+      start = std::min(start, site.smooth ? site.smooth->start : site.first_step * problem.dt);
+    return start;
+  };
+  const double given = start_with(fit::first_sources(fit::afresh(settings)));
+  return given - start_with(search.history.back().sources) - later_clock;
 }
 
 /// By how many variances of the noise `rival` is the better. Values that are alike count as fewer.
@@ -413,13 +435,25 @@ std::string doubt_of_direction(const model::Problem& problem, const saves::Endin
       *beats.begin());
 }
 
-std::string doubt_of_filter(const model::Problem& problem, const saves::Ending& search) {
+std::string doubt_of_filter(const model::Problem& problem, const fit::Settings& settings,
+                            const saves::Ending& search) {
   for (std::size_t beat = 0; beat < search.beats.size(); ++beat) {
     const model::Filter& found = search.beats[beat].outcome.signal_filter;
-    if (has_filter_in_doubt(problem.beats[beat]) && !found.is_causal && found.low_pass > 0 &&
-        found.low_pass < ringing_hertz(found.order)) {
+    if (!has_filter_in_doubt(problem.beats[beat]) || found.is_causal || !(found.low_pass > 0))
+      continue;
+    if (found.low_pass < ringing_hertz(found.order)) {
       return "That filter is so low and steep that a late start in faster tissue looks the same, "
              "so the speed has no trust. Give signal_filter.";
+    }
+    // A steeper filter spreads the complex to before its beat, as an early start in slow tissue
+    // does.
+    if (!is_speed_open_to_filter(problem)) continue;
+    const double lead = lead_on_job(static_cast<int>(beat), problem, settings, search);
+    if (lead > telling_lead) {
+      return fmt::format(
+          "Beat {} begins {:.1f} ms earlier than the job says. A steeper filter with faster tissue "
+          "looks the same, so the speed has no trust. Give signal_filter.",
+          beat, lead);
     }
   }
   if (search.filter_saving <= telling_variances) return {};

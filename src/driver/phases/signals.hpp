@@ -19,7 +19,8 @@ void mirror_sites(const model::Problem& problem, const std::set<int>& beats,
                   fit::Settings& settings);
 
 /// These two give sentences for the verdict, or none.
-std::string doubt_of_filter(const model::Problem& problem, const saves::Ending& search);
+std::string doubt_of_filter(const model::Problem& problem, const fit::Settings& settings,
+                            const saves::Ending& search);
 std::string doubt_of_direction(const model::Problem& problem, const saves::Ending& search);
 
 }  // namespace adhex::driver
