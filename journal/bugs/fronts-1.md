@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_site_that_is_given_beside_a_gap_moves_along_it`, `test_a_site_that_is_stopped_beside_a_gap_costs_the_trust_round_it`, and the case `fence_freezes_a_site_beside_a_gap`.
 
-**Left.** Beside an oblique wall, the site is doubted and not found. That is [fronts-7](fronts-7.md).
+**Left.** Beside an oblique wall, the site was doubted and not found. That was [fronts-7](fronts-7.md).

@@ -10,4 +10,4 @@
 
 **Test.** `test_tissue_far_slower_than_its_guess_is_trusted_only_behind_a_stated_filter` in `tests/outputs/test_open_doubts.py`.
 
-**Cost.** A sound fit from a guess that is 1.6 times too high loses its trust, until the job states `signal_filter`, which may be `"none"`. The fields are as false as before. A steep filter can still hide behind a guess that is too slow: [truth-19](truth-19.md).
+**Cost.** A sound fit from a guess that is 1.6 times too high loses its trust, until the job states `signal_filter`, which may be `"none"`. The fields are as false as before. A steep filter could still hide behind a guess that is too slow: [truth-19](truth-19.md).
