@@ -11,6 +11,8 @@
 
 **The fix.** Only the gain by speed is limited by the waiting, and one look counts at most two evaluations' progress. The tests are `Sharing.AFitWithBarelyItsLeastMemoryTakesMoreThoughANodeSeemsSlow` and `APrudentJob.TakesNoPaceFromTheIterationsThatAFitSkips`.
 
+**What that fix missed.** If a move promised more by speed than by memory, it still went on trial, at the price of a move for a mildly slow node. The first test showed that once [a beat could borrow memory](../plans-by-evaluation.md): its move promised 1.35 times by memory, for 1.85 before, and 1.43 or 1.53 by speed. So it had not moved after 15 s. Now a move whose memory alone gains enough has neither the trial nor that price. The test is unchanged.
+
 ## It went back to its save with no fault
 
 **How it showed.** A sheet of 3,600 cells with `save_every = 16` recovered once, since "more tiles are awake than the job had memory for". Its node had 2 GiB.

@@ -285,13 +285,14 @@ void Rebalancer::look_at(LiveJob& live, const Occupancy& occupancy, double more)
     // What more memory wins does not depend on who waits for whom.
     const double waiting = is_mostly_starved(live) ? 1 : share_spent_waiting(live, slow, occupancy);
     gain = std::min(gain, 1 - (1 - waiting) / std::max(roomier, 1.0));
-    if (quicker > roomier)
-      gain = std::min(gain, gain_on_trial(live, *plan, present_seconds, occupancy));
+    // Nor does a move that pays by memory alone wait for proof that a node is slow.
+    const bool is_for_speed = quicker > roomier && 1 - 1 / roomier < cost::least_gain_of_a_move;
+    if (is_for_speed) gain = std::min(gain, gain_on_trial(live, *plan, present_seconds, occupancy));
     const std::vector<NodeName>& names = live.run.placement.nodes;
     const auto speed_of = [&](std::uint32_t node) { return occupancy.of(names[node]).speed; };
     const NodeName& slowest = names[std::ranges::min(slow, {}, speed_of)];
     cause = slowest + " " + members_.find(slowest)->health.lag(host_.now());
-    if (members_.pace(*members_.find(slowest)) > mild_pace && quicker > roomier)
+    if (members_.pace(*members_.find(slowest)) > mild_pace && is_for_speed)
       price = std::max(price, price_of_mild_moves);
     // A save would have to cross a slow link. And going back to a recent save may cost less than
     // crawling on to the next. If the node is to keep some blocks, the wait tells how many.
