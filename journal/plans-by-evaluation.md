@@ -49,7 +49,7 @@ A fit of 14 iterations with a `memory_per_node` of 537 MiB, which is 1.35 times 
 - At first only the last segment's tape could be given up. But checkpoints alone can fill the memory, and the next plan then knew nothing.
 
 ## What stays
-- **No job measures how well its checkpoints code.** A job of a few hundred cells, all awake, still outgrows its first plan once. Of the seeds 72100 to 72219 of `--tight`, five fail for that, since steps are repeated. All five overran before too, and three failed.
+- **No job measures how well its checkpoints code.** A job of a few hundred cells, all awake, still outgrows its first plan once. Of the seeds 72100 to 72219 of `--tight`, five fail for that, since steps are repeated. All five overran before too, and three failed. This is [units-11](bugs/units-11.md).
 - The blocks are not dealt anew as the reverse pass begins, since that would cost a move. The first gradient's deal rests on the guess, whose gain in balance we could not measure on one host.
 
 | not built | why |
