@@ -6,7 +6,7 @@
 
 **Cause.** A new network namespace makes a container another machine, and a name counted only if `--name` gave it. The name in the node's own folder did not count, since a new machine writes the listed name there too.
 
-**Fix.** A node that picks its own name leaves the file `name-guessed` in its data folder. The file goes when the node gets a seat, or is given its name. Any other name fills its seat, on any machine. The file lies outside `records`, so that losing that folder does not turn a guess into a right.
+**Fix.** A node that picks its own name leaves the file `name-guessed` in its data folder. The file goes when the node gets a seat, or is given its name. Any other name fills its seat, on any machine ([latches-5](latches-5.md) narrowed that). The file lies outside `records`, so that losing that folder does not turn a guess into a right.
 
 **Not chosen.** Noting the names that are sure. Folders of earlier releases have no such note, so [admin-6](admin-6.md) would have stayed.
 

@@ -174,7 +174,8 @@ void run_node(const os::ClusterConfig& cluster, os::HostSettings settings, const
   if (!clock) host.on_signal(SIGTERM, stop);
   host.end_process_after_stop(std::chrono::seconds(10));
   os::keep_to_folder(place.data);
-  place.is_named = claim_data_folder(cluster, host.name(), place.data, own.is_named);
+  place.is_named = own.is_named;
+  place.has_had_name = claim_data_folder(cluster, host.name(), place.data, own.is_named);
   place.take_name = [&cluster, data = place.data](const NodeName& name) {
     spdlog::warn("this machine is the keeper {}, so the node starts again with that name", name);
     try {

@@ -206,9 +206,16 @@ bool Guard::follows(const Line& line) const {
   return knows_its_line() && !is_rival && etcd::follows(line_of(holding_), line);
 }
 
+/// A folder's name only stands in for a disk's identity that it has lost. If it still has the one
+/// that had a seat, then a seat with another is its successor's.
+bool Guard::is_named() const {
+  const bool has_its_disk =
+      holding_.copy && std::ranges::count(holding_.copy->seats, holding_.disk, &Seat::disk) > 0;
+  return settings_.is_named || (settings_.has_had_name && !has_its_disk);
+}
+
 void Guard::check_name() {
-  const bool is_now =
-      etcd::is_impostor({.seat = seat(), .is_named = settings_.is_named}, holding_.known);
+  const bool is_now = etcd::is_impostor({.seat = seat(), .is_named = is_named()}, holding_.known);
   if (std::exchange(is_impostor_, is_now) || !is_now) return;
   spdlog::warn(
       "records: the keeper {} is another machine, so this node stays out while that one has its "
@@ -365,7 +372,7 @@ Report Guard::report() const {
              survey_.orders(),
              failures_,
              life_.has_set_aside,
-             settings_.is_named,
+             is_named(),
              line_on_disk_};
   if (obedience_) own.orders[host_.name()] = obedience_->order().id;
   return own;

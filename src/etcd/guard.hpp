@@ -33,7 +33,8 @@ struct GuardSettings {
   std::string address;
   std::uint64_t machine = 0;                     ///< See Seat.
   std::uint64_t instance = 0;                    ///< Likewise.
-  bool is_named = false;                         ///< See Report.
+  bool is_named = false;                         ///< By --name.
+  bool has_had_name = false;                     ///< Its folder was once given it, or a seat.
   Duration patience = std::chrono::seconds(10);  ///< With a silent keeper.
   /// Calls back once this node's member has synced all writes so far, and never if that fails.
   std::function<void(Callback)> catch_up;
@@ -116,6 +117,7 @@ class Guard {
   Duration next_period() const;
   Seat seat() const;
   Report report() const;
+  bool is_named() const;
   void check_name();
   std::string warning(const Reports& reports) const;
   bool knows_its_line() const { return has_read_disk_ || !holding_.known.seats.empty(); }

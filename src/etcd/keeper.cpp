@@ -52,10 +52,10 @@ struct Keeper::Parts {
         tls(make_tls(cluster.etcd_authority, address)),
         gateway(address, tls),
         replica(host, Server(folder, address), folder, tls, gateway, settings.scrub_period),
-        guard(
-            host, replica,
-            {origin_of(cluster), settings.address, os::hardware_identity(), os::instance_identity(),
-             settings.is_named, settings.patience, std::bind_front(&Parts::catch_up, this)}),
+        guard(host, replica,
+              {origin_of(cluster), settings.address, os::hardware_identity(),
+               os::instance_identity(), settings.is_named, settings.has_had_name, settings.patience,
+               std::bind_front(&Parts::catch_up, this)}),
         allowance(allowance_of(folder)),
         calls(host, calling_threads),
         claim_calls(host, calling_threads) {

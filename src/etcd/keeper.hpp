@@ -21,7 +21,8 @@ struct KeeperSettings {
   /// How long the views must show a keeper down before another node takes its place.
   Duration patience = std::chrono::seconds(10);
   Duration scrub_period = std::chrono::seconds(30);
-  bool is_named = false;  ///< See Report.
+  bool is_named = false;      ///< See GuardSettings.
+  bool has_had_name = false;  ///< Likewise.
   /// The node has guessed its name wrongly, and should start again with this one.
   std::function<void(const NodeName&)> take_name = [](const NodeName& /*name*/) {};
 };

@@ -42,7 +42,8 @@ void check_witnesses(const Scene& scene) {
   std::vector<NodeName> silent = scene.keepers();
   std::erase(silent, scene.self);
   const std::size_t witnesses = std::erase_if(silent, [&](const NodeName& node) {
-    return scene.reports.contains(node) && scene.reports.at(node).state != State::apart;
+    const Report* report = scene.report_of(node);
+    return report != nullptr && report->state != State::apart;
   });
   if (witnesses >= bad_disks_survived(scene.own().holding.known)) return;
   fail(

@@ -65,6 +65,12 @@ std::vector<NodeName> Scene::keepers() const {
   return known.seats.empty() ? origin.keepers : nodes_of(holders(known));
 }
 
+const Report* Scene::report_of(const NodeName& keeper) const {
+  const auto found = reports.find(keeper);
+  const bool answers = found != reports.end() && !is_impostor(found->second, own().holding.known);
+  return answers ? &found->second : nullptr;
+}
+
 Saves Scene::saves(const Override& order) const {
   const std::vector<const Roster*> heard = rosters_heard(order, reports);
   Saves all;
@@ -94,7 +100,7 @@ void check_silence(const Override& order, const Scene& scene, bool closes) {
   if (planted("order-asks-nobody")) return;
   const std::vector<NodeName> keepers = scene.keepers();
   std::vector<NodeName> silent = keepers;
-  std::erase_if(silent, [&](const NodeName& node) { return scene.reports.contains(node); });
+  std::erase_if(silent, [&](const NodeName& node) { return scene.report_of(node) != nullptr; });
   const bool restores = order.seed == Seed::backup;
   if (silent.empty() || (restores && (closes || 2 * silent.size() < keepers.size()))) return;
   if (scene.own().state == State::idle && !scene.own().holding.copy) {
@@ -151,11 +157,15 @@ Launch launch_of(const Override& order, const Scene& scene, std::int64_t next_ge
   }
   past.saved_in.insert(order.backup.past.saved_in.begin(), order.backup.past.saved_in.end());
   for (const NodeName& node : scene.keepers()) {
-    const auto found = scene.reports.find(node);
-    const bool is_in_force = found == scene.reports.end()
+    const Report* report = scene.report_of(node);
+    const bool is_in_force = report == nullptr
                                  ? order.seed == Seed::backup && !planted("order-asks-nobody")
-                                 : found->second.state != State::apart;
-    if (is_in_force && node != scene.self) past.replaced.insert(node);
+                                 : report->state != State::apart;
+    if (is_in_force) past.replaced.insert(node);
+  }
+  past.replaced.erase(scene.self);  // An earlier order may have put it there too.
+  for (const Seat& seat : own.known.seats) {
+    if (past.replaced.contains(seat.node)) past.replaced_seats[seat.node] = seat;
   }
   return {std::move(roster), self.life, true};
 }

@@ -38,6 +38,8 @@ struct Scene {
   const Report& own() const { return reports.at(self); }
   /// Those without which the records do not restart.
   std::vector<NodeName> keepers() const;
+  /// That keeper's; null if it is silent, or an impostor answers in its name.
+  const Report* report_of(const NodeName& keeper) const;
   /// All that the order knows of, and so may drop.
   Saves saves(const Override& order) const;
 };

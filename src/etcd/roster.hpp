@@ -87,8 +87,10 @@ struct Past {
   /// By founder, the last save that has a *receipt*: a later write which says that most keepers had
   /// that save. No save is confirmed to a user before its receipt is on most keepers' disks too.
   std::map<Life, std::int64_t> receipts;
+  /// The last seats of `replaced`, if known. A node that has only such a name is not that keeper.
+  std::map<NodeName, Seat> replaced_seats;
   ADHEX_FIELDS(saved_in, order, takeovers, taken_over, ordered_at, replaced, unused_mark, founder,
-               saves, has_unsaved, receipts)
+               saves, has_unsaved, receipts, replaced_seats)
 
   /// `life` founds the generation that follows `last`.
   void hand_to(Life life, Position last) {
@@ -156,6 +158,7 @@ struct Roster {
     if (std::exchange(past.has_unsaved, false)) last.revision = 1;
     last.voters = hash_of_voters();
     past.replaced.clear();
+    past.replaced_seats.clear();
   }
 
   /// A job was changed at this revision.
@@ -241,7 +244,7 @@ struct Report {
   std::map<NodeName, std::uint64_t> orders;
   int failures = 0;  ///< Of its etcd, since that last served.
   bool has_set_aside = false;
-  bool is_named = false;  ///< Its name is the operator's, or has had a seat in its folder.
+  bool is_named = false;  ///< Its name is the operator's, or see Guard::is_named().
   Marks line_on_disk;     ///< Those of `holding.known`, as far as a restart would find them.
   ADHEX_FIELDS(seat, state, founder, holding, warning, damage, keeps_up, orders, failures,
                has_set_aside, is_named, line_on_disk)

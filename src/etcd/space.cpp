@@ -73,9 +73,10 @@ void History::trim(Gateway& gateway) {
 /// been written as there was to read, which takes longer than reading it all.
 std::int64_t History::note(std::int64_t revision, std::int64_t bytes_in_use,
                            Clock::time_point now) {
-  constexpr std::int64_t least_bytes = std::int64_t{32} << 20;
+  constexpr std::int64_t least_bytes = std::int64_t{1} << 20;  // Well within reserve_growth().
   constexpr Duration least_age = 10s;
   grown_ += std::max<std::int64_t>(bytes_in_use - std::exchange(bytes_in_use_, bytes_in_use), 0);
+  mark_.bytes_in_use = std::min(mark_.bytes_in_use, bytes_in_use);  // The rest was old revisions.
   if (grown_ < std::max(least_bytes, mark_.bytes_in_use / 2) || now - mark_.at < least_age)
     return 0;
   grown_ = 0;

@@ -1,5 +1,6 @@
 #include "etcd/tending.hpp"
 
+#include "etcd/founding.hpp"
 #include "os/config.hpp"
 #include "protocol/shrinking.hpp"
 #include "protocol/zones.hpp"
@@ -360,16 +361,18 @@ std::vector<NodeName> unaware_keepers(const Roster& roster, const Reports& repor
   for (const NodeName& node : roster.past.replaced) {
     const auto found = reports.find(node);
     const Member* member = find_member(view, node);
-    if (found != reports.end() && found->second.line_on_disk == roster.marks) {
+    const auto seat = roster.past.replaced_seats.find(node);
+    if (found != reports.end() && found->second.line_on_disk == roster.marks &&
+        (seat == roster.past.replaced_seats.end() || fills(found->second, seat->second))) {
       ++aware;
     } else if (member == nullptr || member->state != Member::State::left) {
       unaware.push_back(node);
     }
   }
   if (unaware.empty()) return {};
-  // With this node, they must outnumber the bad disks that three or five keepers bear.
-  const bool were_five = roster.past.replaced.size() > 2 || wanted(roster, view, origin) >= 5;
-  if (aware >= (were_five ? 2 : 1)) unaware.clear();
+  // They must outnumber the bad disks that the old keepers bear, with this node if it was one.
+  const std::size_t least = wanted(roster, view, origin) >= 5 ? 2 : 1;
+  if (aware >= least && 2 * aware >= roster.past.replaced.size()) unaware.clear();
   return unaware;
 }
 

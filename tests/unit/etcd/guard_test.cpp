@@ -156,6 +156,27 @@ TEST_F(GuardStory, ANewMachineThatIsGivenAKeepersNameFillsItsSeat) {
   EXPECT_TRUE(cluster->takes_a_write(30s));
 }
 
+TEST_F(GuardStory, TheFolderOfAReplacedMachineDoesNotFillItsSuccessorsSeat) {
+  begin(3);
+  node(0).has_had_name = true;
+  kill({0});
+  const ModelDisk retired = std::exchange(node(0).disk, {});
+  node(0).hardware += 2;
+  start({0});
+  cluster->pass_to_calm(30s);
+  ASSERT_TRUE(node(0).guard->is_keeper());
+  kill({0, 1, 2});
+  pass(1s);
+  node(0).disk = retired;
+  node(0).hardware -= 2;
+  start({0, 1, 2});
+  EXPECT_FALSE(cluster->takes_a_write(100s));
+  EXPECT_TRUE(node(0).guard->is_impostor());
+  empty({0});  // As in a new container, with a folder that has lost its records.
+  start({0});
+  EXPECT_TRUE(cluster->takes_a_write());
+}
+
 TEST_F(GuardStory, OneThatOnlyTookThatNameKeepsNoFourOfFiveWaiting) {
   begin(5, 5);
   kill({1, 2, 3, 4});

@@ -1040,6 +1040,48 @@ TEST_F(Lines, NorWhileItIsOnlyInTheOtherKeepersMemory) {
   }
 }
 
+TEST_F(Lines, NorIfANewMachineAnswersInALateKeepersName) {
+  begin(3);
+  kill({0, 2});
+  empty({1});
+  node(1).hardware += 2;
+  start({0, 1});
+  calm_down({0});
+  EXPECT_THAT(restore(0, cluster->contents()), HasSubstr("there is no answer from n1, n2"));
+  start({2});
+  pass(10s);
+  node(2).replica->hangs = true;
+  EXPECT_THAT(restore(0, cluster->contents()), HasSubstr("replaced only on n0"));
+  EXPECT_FALSE(cluster->roster().is_for_saving());
+}
+
+TEST_F(Lines, NorIfAnEarlierOrderHadReplacedItsOwnNode) {
+  begin(2, 2);
+  const Contents backup = cluster->contents();
+  calm_down({0, 1});
+  node(1).replica->hangs = true;
+  ASSERT_THAT(restore(0, backup), HasSubstr("replaced only on n0"));
+  kill({0, 1});
+  pass(1s);
+  start({0, 1});
+  cluster->set_lucky(true);
+  node(0).replica->hangs = true;
+  pass(5s);
+  const Outcome second = give(1, backup);
+  pass(60s);  // For n0 to note the order.
+  EXPECT_THAT(wait_for(second), HasSubstr("replaced only on n1"));
+}
+
+TEST_F(Lines, NorUntilMostOfFiveKnowOfAnOrderOnAnotherNode) {
+  begin(6, 5);
+  kill({0, 1, 2, 3, 4});
+  pass(1s);
+  start({0, 1, 2});
+  calm_down({5});
+  node(2).replica->hangs = true;
+  EXPECT_THAT(restore(5, cluster->contents()), HasSubstr("replaced only on n5"));
+}
+
 TEST_F(Lines, NorUntilTwoOfFiveKeepersKnow) {
   begin(8, 5);
   calm_down({0});

@@ -51,5 +51,18 @@ TEST(Load, ARevisionOutlastsAReadOfAllRecords) {
   EXPECT_EQ(history.note(5, 1000 * mebibyte, start + 3min), 3);
 }
 
+TEST(Load, OldRevisionsOfSmallRecordsStayWithinTheDatabasesReserve) {
+  constexpr std::int64_t records = mebibyte / 2;
+  constexpr std::int64_t each_second = 50'000;
+  History history;
+  std::int64_t dropped = 0;
+  for (std::int64_t second = 1; second < 3600; ++second) {
+    const std::int64_t in_use = records + (second - dropped) * each_second;
+    ASSERT_LT(in_use, records + 4 * mebibyte) << second;
+    const History::Clock::time_point now{std::chrono::seconds(second)};
+    dropped = std::max(dropped, history.note(second, in_use, now));
+  }
+}
+
 }  // namespace
 }  // namespace adhex::etcd::test

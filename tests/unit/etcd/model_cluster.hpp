@@ -43,6 +43,7 @@ struct ModelNode {
   std::uint64_t hardware = checksum(host.name()).low | 1;
   std::uint64_t instance = hardware;  ///< A clone has another.
   bool is_named = false;
+  bool has_had_name = false;
 
   bool serves() const { return guard && !host.paused() && guard->is_keeper(); }
 };
@@ -77,6 +78,7 @@ class ModelCluster {
                                                        .machine = node.hardware,
                                                        .instance = node.instance,
                                                        .is_named = node.is_named,
+                                                       .has_had_name = node.has_had_name,
                                                        .catch_up = catch_up});
   }
 
