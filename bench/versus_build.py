@@ -186,7 +186,7 @@ def judged(options: argparse.Namespace, name: str, result: Job, out: Path) -> st
     """Two builds may search differently, so a fit is not compared with the first build's."""
     if JOBS[name] is planted_fit:
         return planted_slab.score(options.work / "planted", out)
-    if result["job"]["kind"] == "fit":
+    if result["kind"] == "fit":
         return f"loss {result['loss']:.5g}"
     error = max(
         ventricles.relative_error(np.load(file), np.load(options.work / "result-0" / file.name))

@@ -36,8 +36,8 @@ Ruling rule_on(const PassOutcome& outcome, const std::vector<Iteration>& history
 inline constexpr int coarse_iterations = 15;
 int most_iterations(const Coarsening& coarsening);
 
-/// Whether the coarse `descent` has come so far from the run `before` that the two grids differ by
-/// more than it still gains.
+/// Whether the coarse `descent` has come so far from the first guess that the two grids differ by
+/// more than it still gains. `before` is the run that anchors it.
 bool has_spent_anchor(std::span<const Iteration> descent, const Iteration& before);
 
 /// Whether a pass is likely to be the last, if the coarse descent has settled at this misfit.

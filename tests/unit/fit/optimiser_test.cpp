@@ -275,18 +275,18 @@ TEST(Passes, APatternThatStillFadesGetsAnotherBeforeExactGradients) {
   EXPECT_EQ(next_after(0.03), Ruling::Next::exact_gradients);
 }
 
-TEST(Passes, ADescentEndsOnceItGainsLittleBesideWhatItsPassHasGained) {
+TEST(Passes, OnlyTheFirstDescentEndsOnceItGainsLittleBesideWhatItHasGained) {
   const auto spent_after = [](double gain, const Iteration& before) {
-    std::vector<Iteration> descent{{.evaluations = 1, .loss = 1e9}};  // Of the pass before.
+    std::vector<Iteration> descent;
     for (double left = gain; descent.size() < 40 && !has_spent_anchor(descent, before); left /= 2)
       descent.push_back({.evaluations = static_cast<int>(descent.size()) + 1, .loss = 1 + left});
     return descent.size();
   };
-  const Iteration guess{.number = 0, .coarse_evaluations = 1};
-  const Iteration later{.number = 1, .coarse_evaluations = 1};
+  const Iteration guess{.number = 0};
+  const Iteration later{.number = 1};
   EXPECT_LT(spent_after(10, guess), 20U);
-  EXPECT_LT(spent_after(10, later), spent_after(10, guess));
-  EXPECT_EQ(spent_after(0.05, later), 40U);  // It may be the last, so it must settle.
+  EXPECT_EQ(spent_after(10, later), 40U);
+  EXPECT_EQ(spent_after(0.05, guess), 40U);  // It may be the last, so it must settle.
 }
 
 TEST(Optimiser, GivingTheWeightThatTheDataGiveChangesNothing) {
