@@ -278,6 +278,7 @@ struct FitSpec {
   /// The earlier fit's sources, by the places of this job's stimuli. Found ones come after those.
   std::map<SourcePlace, EarlierSource> continued_sources;
   std::vector<std::string> unfitted;  ///< The earlier fit's fields that it takes, and does not fit.
+  std::vector<FieldSpec> held_trust;  ///< Its trust in those of them that set the speed.
   TakenSamples samples;
   std::vector<std::string> notes;  ///< On what it takes from that fit.
   /// The bounds within which those of them that are cells' parameters were fitted.

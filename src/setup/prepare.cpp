@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/numerics.hpp"
+#include "fit/given_tissue.hpp"
 #include "fit/starts.hpp"
 #include "formats/limits.hpp"
 #include "formats/memo.hpp"
@@ -18,6 +19,7 @@
 #include "setup/cutters/find_grid.hpp"
 #include "setup/cutters/fit_coarse.hpp"
 #include "setup/cutters/fit_defaults.hpp"
+#include "setup/cutters/held_trust.hpp"
 #include "setup/cutters/layout.hpp"
 #include "setup/cutters/lead_constants.hpp"
 #include "setup/cutters/parameters.hpp"
@@ -286,8 +288,10 @@ class Preparation {
       problem.signals.value().has_flat_field =
           (problem.sleeps || problem.kept_awake) && lead_fields->has_flat_field();
     }
+    const HeldTrustCutter held_trust(file_, shelf_, job_.problem.grid);
     for_each_block([&](const Block& block) {
       cut_and_survey(block);
+      held_trust.cut(block);
       if (regions) regions->cut(block);
       if (lead_fields) lead_fields->cut(block);
       if (stencil_) stencil_->cut(block);
@@ -377,7 +381,11 @@ class Preparation {
     if (job_.fit.sampling) {
       const Spread along = parameters_->spread("sigma_l");
       const Spread across = parameters_->spread("sigma_t");
-      job_.fit.sampling->is_isotropic = along.least == across.least && along.most == across.most;
+      const auto are_alike = [](double one, double other) {
+        return std::abs(one - other) <= fit::isotropic_within * one;
+      };
+      job_.fit.sampling->is_isotropic =
+          are_alike(along.least, across.least) && are_alike(along.most, across.most);
     }
     measure_lists();
     hints_.clear();

@@ -265,3 +265,18 @@ def test_samples_keep_the_fitted_site_of_a_mapped_beat(found_sites):
     fit = found_sites[1]
     drawn = sites_of_samples(fit)[:, -1, 0].mean()
     assert drawn == pytest.approx(fit.sources(1)[0]["center"][0], abs=0.3)
+
+
+@pytest.mark.parametrize(("kind", "keeps_trust"), [(wrong_fibres, False), (times, True)])
+def test_a_fit_of_another_parameter_has_no_more_trust_than_the_fields_it_holds(
+    cluster, tmp_path, kind, keeps_trust
+):
+    job = kind(cluster)
+    first = cluster.run(job)
+    first.save(tmp_path / "first")
+    other = {"parameters": ["tau_in"], "bounds": {"scale": None, "tau_in": [0.2, 0.5]}}
+    for earlier in first, tmp_path / "first":
+        later = cluster.run(job.replace(fit=other | {"continue_from": earlier}))
+        assert (later["trust"] <= first["trust"] + 1e-9).all()
+        assert (later["trust"].max() > 0.5) == keeps_trust
+        assert later.info["verdict"].startswith("Converged") == keeps_trust

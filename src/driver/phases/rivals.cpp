@@ -6,6 +6,7 @@
 #include "driver/phases/rival_search.hpp"
 #include "driver/phases/signals.hpp"
 #include "fit/bearings.hpp"
+#include "fit/given_tissue.hpp"
 #include "fit/moved_sites.hpp"
 #include "fit/signatures.hpp"
 #include "fit/skews.hpp"
@@ -88,17 +89,27 @@ Routine try_on_residuals(const Fitted& fitted, std::size_t least_beats, fit::Clo
 /// Whether the fitted tissue conducts alike in all directions, so that the job has given no
 /// anisotropy for the speed across the fronts to rest on.
 Routine find_isotropy(const Fitted& fitted, bool& is_isotropic) {
+  // A fit of either conductivity alone finds its own ratio.
+  if (std::ranges::any_of(fitted.settings.unknowns, model::is_conductivity, &fit::Unknown::name))
+    co_return;
   fit::Combine apart{"rival.apart"};
+  fit::Combine mean{"rival.mean"};
   for (const model::Parameter& parameter : fitted.problem.parameters) {
     if (!model::is_conductivity(parameter.name)) continue;
     const double sign = parameter.name == "sigma_l" ? 1 : -1;
-    if (parameter.uniform) apart.constant += sign * *parameter.uniform;
-    if (!parameter.uniform) apart.multiples.push_back({sign, parameter.name});
+    if (parameter.uniform) {
+      apart.constant += sign * *parameter.uniform;
+      mean.constant += 0.5 * *parameter.uniform;
+    } else {
+      apart.multiples.push_back({sign, parameter.name});
+      mean.multiples.push_back({0.5, parameter.name});
+    }
   }
-  Ops ops{apart, fit::SumRegions{apart.into, 0, apart.into}, fit::Drop{{apart.into}}};
+  Ops ops{apart, mean, fit::SumRegions{apart.into, 0, apart.into},
+          fit::SumRegions{mean.into, 0, mean.into}, fit::Drop{{apart.into, mean.into}}};
   Values sums;
   co_await fitted.fit.add_up(std::move(ops), sums);
-  is_isotropic = sums[0] == 0;
+  is_isotropic = sums[0] <= fit::isotropic_within * fit::isotropic_within * sums[2];
 }
 
 /// See fit/bearings.hpp.
@@ -183,6 +194,30 @@ Routine doubt_slow_tissue(const Fitted& fitted, std::string& fault) {
       R"(low-pass, so the speed has no trust. Give signal_filter, which may be "none".)";
 }
 
+/// Where a field that the fit holds is false, the fitted ones make up for it, or hand it on.
+Routine limit_by_held_fields(const Fitted& fitted, const std::vector<fit::Unknown>& unknowns) {
+  constexpr double telling_share = 0.1;  // Of the trust.
+  if (!fitted.fit.runner.assignment.job.inputs.contains(fit::held_trust_name)) co_return;
+  const fit::SumRegions summing{fit::trust_name_of(fitted.settings, unknowns.front())};
+  Ops ops{summing};
+  for (const fit::Unknown& unknown : unknowns) {
+    const std::string own = fit::trust_name_of(fitted.settings, unknown);
+    ops.insert(ops.end(), {fit::Pair{own, fit::Pair::least, own, fit::held_trust_name},
+                           fit::Pair{fit::trust_name, fit::Pair::least, fit::trust_name, own}});
+  }
+  ops.emplace_back(summing);
+  Values sums;
+  co_await fitted.fit.add_up(std::move(ops), sums);
+  const double before = sums[0];
+  const double after = sums[2];
+  if (after >= (1 - telling_share) * before) co_return;
+  const std::string doubt =
+      "It holds fields of an earlier fit fixed, so the speed has no more trust than that fit gave "
+      "them. See that fit's verdict, and fit them here too.";
+  fit::Verdict& verdict = fitted.ending.verdict;
+  after > 0 ? verdict.remark(Concern::rival, doubt) : verdict.fail(Concern::rival, doubt);
+}
+
 }  // namespace
 
 Routine draw_skew(const Fitted& searched, int member, fit::Factors& skew) {
@@ -200,9 +235,9 @@ Routine draw_skew(const Fitted& searched, int member, fit::Factors& skew) {
 Routine try_rivals(const Fitted& fitted) {
   std::vector<fit::Unknown> unknowns = fitted.trust().unknowns_of(fit::Phase::front);
   std::erase_if(unknowns, std::not_fn(sets_speed));
-  if (!fitted.is_heart() || unknowns.empty() || fitted.ending.has_weak_site ||
-      fitted.ending.has_open_trial)
-    co_return;
+  if (!fitted.is_heart() || unknowns.empty()) co_return;
+  co_await limit_by_held_fields(fitted, unknowns);
+  if (fitted.ending.has_weak_site || fitted.ending.has_open_trial) co_return;
   std::string fault = doubt_of_filter(fitted.problem, fitted.settings, fitted.ending);
   if (fault.empty()) co_await doubt_slow_tissue(fitted, fault);
   if (!fault.empty()) {

@@ -4,7 +4,10 @@
 
 #include <algorithm>
 
+#include "fit/signatures.hpp"
+#include "fit/trust.hpp"
 #include "formats/job/sections.hpp"
+#include "model/parameter_names.hpp"
 #include "setup/cutters/find_grid.hpp"
 #include "setup/velocities/tuner.hpp"
 
@@ -99,6 +102,30 @@ void take_bounds(const EarlierResult& earlier, const std::string& name, JobFile&
   if (ends.size() == 2) job.fit.earlier_bounds[name] = {ends[0].number(), ends[1].number()};
 }
 
+/// A held field has taken up the earlier fit's faults, so no check of the new fields can see them.
+void take_trust_in_held(const EarlierResult& earlier, JobFile& job) {
+  if (!job.fit.settings.continuation || model::find_equation(job.model)->scalar_cell() == nullptr)
+    return;
+  const auto has = [&](const std::string& name) { return earlier.find(name, job.arrays); };
+  const auto trust_in = [](const std::string& name) {
+    return fmt::format("{}_{}", fit::trust_name, name);
+  };
+  const bool has_fitted_recovery = std::ranges::any_of(earlier.at("/outputs"), [](const Json& one) {
+    return one.is_string() && one.get<std::string>().starts_with("repolarisation");
+  });
+  std::set<std::string> arrays;
+  for (const std::string& name : job.fit.unfitted) {
+    const bool conducts = name == fit::fibres_name || fit::only_conducts({name, {name}});
+    if (!conducts && has_fitted_recovery) continue;
+    const std::string own = trust_in(
+        model::is_conductivity(name) && has(trust_in(fit::scale_name)) ? fit::scale_name : name);
+    arrays.insert(has(own) ? own : fit::trust_name);
+  }
+  for (const std::string& name : arrays) {
+    if (has(name)) job.fit.held_trust.push_back(placed_field(earlier, name, job));
+  }
+}
+
 bool has_another_model(const EarlierResult& earlier, const JobFile& job) {
   const Json& model = earlier.at("/job/model");
   return model.is_string() && model != job.model;
@@ -177,6 +204,7 @@ void take_fields(const EarlierResult& earlier, const Names& kept, JobFile& job) 
     job.fit.earlier_quadrature = model::Quadrature::nodal;
   note_other_model(earlier, job);
   if (job.fit.unfitted.empty()) return;
+  take_trust_in_held(earlier, job);
   // A new fit converts anew, since the jobs that continue it will.
   job.fit.tunes_as_before = job.kind != JobKind::fit && was_tuned_before(earlier);
   job.fit.notes.push_back(fmt::format("{}: it takes that fit's {} in place of the job's own{}",
