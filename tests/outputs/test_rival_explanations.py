@@ -98,6 +98,30 @@ def test_a_beat_from_a_corner_has_half_the_trust_at_a_slight_sign_of_fibres(
     assert fit.result["trust"].max() <= 0.5
 
 
+def fit_from_corner(local, place, truth, guess):
+    """Its cells are not square, so equal velocities give unequal conductivities."""
+    beat = {"stimulus": [SITE | {"center": [place, place, 0], "start": 0}]}
+    keys = {"grid": {"spacing": [0.5, 0.48, 0.5]}, "time": {"duration": 70}}
+    times = local.run(paced(**truth).replace(beat=[beat], **keys)).activation()
+    dice = np.random.default_rng(0)
+    x, y = dice.integers(0, 32, (2, 150))
+    beat["observed"] = np.c_[0.5 * x, 0.48 * y, 0 * x, dice.normal(times[x, y, 0], 0.3)]
+    fit = FIT | {"iterations": 100}
+    return local.run(paced().replace(kind="fit", tissue=guess, beat=[beat], fit=fit, **keys))
+
+
+def test_equal_velocities_give_no_anisotropy(local):
+    truth = {"sigma_l": 0.64, "sigma_t": 0.32, "fibres": [-0.4, 0.9, 0]}
+    guess = {"sigma_l": None, "sigma_t": None, "velocity_l": 0.6, "velocity_t": 0.6}
+    assert fit_from_corner(local, 1.5, truth, guess)["trust"].max() <= 0.5
+
+
+def test_noise_that_carries_a_site_over_the_edge_is_no_sign_of_fibres(local):
+    fit = fit_from_corner(local, 0, {}, {})
+    assert min(fit.sources(0)[0]["center"]) < 0
+    assert np.median(fit["trust"]) > 0.5
+
+
 @pytest.mark.parametrize("sigma_t", [0.27, 0.4])
 def test_the_residuals_of_a_few_points_in_beats_that_cross_show_an_anisotropy(local, sigma_t):
     beats = [{"stimulus": [SITE | {"center": at}]} for at in ([2, 2, 0], [14, 3, 0], [7, 14, 0])]
