@@ -98,6 +98,17 @@ def test_intervals_allow_for_layers_only_in_a_wall_that_is_mapped_on_one_side(ru
         assert np.median(fit["sigma_l_high"] / fit["sigma_l_low"]) < 1.5
 
 
+def test_errors_in_the_points_depth_leave_the_allowance_for_layers(run):
+    layer = np.indices((16, 16, 8))[2]
+    job = paced(np.where(layer >= 4, 0.25, 0.6), 0.7, (3, 4))
+    times = run(job).activation()
+    observed = points(np.where(layer == 0, times, np.nan), 0.7, 150)
+    observed[:, 2] += np.random.default_rng(1).normal(0, 0.6, len(observed))
+    fit = run(fit_of(job, {"observed": observed}, 0.55, iterations=12))
+    held = (fit["predicted_0_low"] <= times) & (times <= fit["predicted_0_high"])
+    assert held[layer >= 5].mean() > 0.7
+
+
 def test_a_scar_between_sparse_points_leaves_its_gentle_slope_untrusted(monkeypatch):
     monkeypatch.syspath_prepend(ROOT / "bench")
     with adhex.Cluster(nodes=1, threads=1) as cluster:
