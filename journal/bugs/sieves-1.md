@@ -6,7 +6,7 @@
 
 **Cause.** A job counted as isotropic only if its conductivities were exactly equal. Each velocity is converted for its own direction on the grid, so they differed by a few in a thousand.
 
-**Fix.** They may differ by 20%, in the check and in the samples' prior alike. Muscle has a ratio of 2 or more, so such a job states no anisotropy. This also takes in guesses that were rounded, and a fit of both conductivities that leaves them alike.
+**Fix.** They may differ by 20%, in the check and in the samples' prior alike. Muscle has a ratio of 2 or more, so such a job states no anisotropy. This also takes in guesses that were rounded. A fit of either conductivity alone is spared, as before: the first version halved the trust of a plane front's `sigma_l`, which two tests caught.
 
 **Test.** `test_equal_velocities_give_no_anisotropy`, and the case `velocities_hide_a_wrong_anisotropy`.
 
