@@ -162,6 +162,7 @@ A file tells of the code as it was then; [the manual](../README.md#the-manual) t
 - [The regulariser and its default weight](regulariser-weight.md)
 - [A fit's steps on a coarse grid](coarse-fits.md)
 - [A coarse gradient on a cluster](coarse-on-a-cluster.md)
+- [The whole fit on real machines](fit-at-full-size.md)
 - [Less work on the coarse grid](coarse-steps.md)
 - [Wrong annotations, and when a fit has converged](screening.md)
 - [Which way to move a guess that is too slow](slow-guess.md)
