@@ -26,4 +26,4 @@ On the manual's seeds, which served for no tuning, `misled` went from 0.89 (wors
 
 **Cost.** Those fits' intervals are about 1.4 times as wide, also if their fibres are right. The cell-steps grow by under 1%. The 90% is still a mean over hearts.
 
-The fit of the ECG's tutorial is of that kind: it has four iterations, and one ECG rules out no anisotropy. Its intervals went from 14.6 to 15.4 ms, so its test's limit went from 15 to 16. Sparing such fits would be wrong, since `misled-ecg`'s worst heart held 0.36 of its times with the narrower samples, and holds 0.99.
+The fit of the ECG's tutorial is of that kind: it has four iterations, and one ECG rules out no anisotropy. Its intervals are 15.4 ms wide, against 12.9 without this fix and 14.6 in 0.6.0, so its test's limit went from 15 to 16. Sparing such fits would be wrong, since `misled-ecg`'s worst heart held 0.36 of its times with the narrower samples, and holds 0.99.
