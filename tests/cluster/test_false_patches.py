@@ -42,14 +42,3 @@ def test_a_site_that_the_job_lacks_leaves_no_trusted_fast_tissue(run, is_given):
     trusted = fit["sigma_l"][fit["trust"] > 0.5]
     assert trusted.size > 300
     assert trusted.max() < 1.3 * 0.45
-
-
-def test_the_fast_wake_of_a_missed_site_is_not_trusted(run):
-    tissue = {"sigma_l": 0.45, "sigma_t": 0.45}
-    alone = forward((36, 36, 1), 0.5, 60, tissue, site(3, 3))
-    second = site(11, 10, start=round(run(alone).activation()[22, 20, 0]) - 3)
-    both = forward((36, 36, 1), 0.5, 60, tissue, site(3, 3), second)
-    fit = run(fit_to(alone, points(run(both).activation(), 0.5, 200, 2), [0.1, 3]))
-    trusted = fit["sigma_l"][fit["trust"] > 0.5]
-    assert trusted.size > 300
-    assert trusted.max() < 1.2 * 0.45

@@ -22,8 +22,6 @@ constexpr double fast_width = 0.5;  // mm
 /// Cells of whose surroundings, in mm, the patch is this share have made up for it.
 constexpr double surroundings = 2;
 constexpr double least_near_share = 0.05;
-/// Over the other tissue. This is half of what makes a cell false.
-constexpr double least_wake_excess = 1.1;
 
 /// S/m. It keeps the ratio finite in a given scar.
 constexpr double least_guess = 1e-12;
@@ -41,32 +39,6 @@ Ops keeping_contrast(const Fitted& fitted, double excess) {
               Pair{fast_name, Pair::product, fast_name, around}, fit::Drop{{around}},
               fit::SumRegions{fast_name}});
   return ops;
-}
-
-/// Marks the cells round those that are marked, by a blur of this width.
-void add_surroundings(const Fitted& fitted, const std::string& marks, double width, Ops& ops) {
-  add_blur(fitted, marks, width, ops);
-  ops.insert(ops.end(),
-             {Combine{marks, {{1, marks}}, -least_near_share}, Map{Map::positive, marks}});
-}
-
-/// Widens the marks of the patches to what has made up for them. That is the tissue next to them,
-/// and their wake: the regulariser would rather draw fast tissue on than end it.
-Routine mark_bent_tissue(const Fitted& fitted, double fields, double sum_of_ratios, Ops& ops) {
-  const std::string wake = "fast.wake";
-  add_surroundings(fitted, fast_name, surroundings, ops);
-  ops.insert(ops.end(), {fit::SumRegions{fast_name}, fit::SumRegions{fast_name, 0, ratio_name}});
-  Values sums;
-  co_await fitted.fit.add_up(std::exchange(ops, {}), sums);
-  const double usual = (sum_of_ratios - sums[2]) / std::max(sums[1] - sums[0], 1.0);
-  const double least = usual + fields * model::log(least_wake_excess);
-  ops.emplace_back(sweep::Copy{fast_name, wake});
-  add_surroundings(fitted, wake, background, ops);
-  ops.insert(
-      ops.end(),
-      {Combine{ratio_name, {{1, ratio_name}}, -least}, Map{Map::positive, ratio_name},
-       Pair{wake, Pair::product, wake, ratio_name}, Combine{fast_name, {{1, fast_name}, {1, wake}}},
-       Map{Map::positive, fast_name}, fit::Drop{{wake}}});
 }
 
 }  // namespace
@@ -91,11 +63,10 @@ Routine doubt_fast_patches(const Fitted& fitted) {
   ops.emplace_back(fit::SumRegions{fast_name});
   Values sums;
   co_await fitted.fit.add_up(std::move(ops), sums);
-  const double sum_of_ratios = sums[0];
   const double cells = sums[1];
   const double excess = fields * model::log(least_excess);
   ops = {Combine{ratio_name, {{1, fast_name}}},
-         Combine{fast_name, {{1, fast_name}}, -excess - std::max(sum_of_ratios / cells, 0.0)},
+         Combine{fast_name, {{1, fast_name}}, -excess - std::max(sums[0] / cells, 0.0)},
          Map{Map::positive, fast_name}, fit::SumRegions{fast_name}};
   co_await fitted.fit.add_up(std::move(ops), sums);
   double in_patches = 0;
@@ -103,13 +74,15 @@ Routine doubt_fast_patches(const Fitted& fitted) {
     co_await fitted.fit.add_up(keeping_contrast(fitted, excess), sums);
     in_patches = sums[0];
   }
-  ops.clear();
+  ops = {fit::Drop{{ratio_name}}};
   if (in_patches > 0) {
-    co_await mark_bent_tissue(fitted, fields, sum_of_ratios, ops);
-    ops.emplace_back(Combine{fast_name, {{-0.5, fast_name}}, 1});
+    add_blur(fitted, fast_name, surroundings, ops);
+    ops.insert(ops.end(),
+               {Combine{fast_name, {{1, fast_name}}, -least_near_share},
+                Map{Map::positive, fast_name}, Combine{fast_name, {{-0.5, fast_name}}, 1}});
     fitted.add_trust_only_in(fast_name, ops);
   }
-  ops.emplace_back(fit::Drop{{fast_name, ratio_name}});
+  ops.emplace_back(fit::Drop{{fast_name}});
   co_await fitted.fit.settle(std::move(ops));
   if (in_patches == 0) co_return;
   fitted.ending.verdict.remark(
