@@ -18,7 +18,7 @@ const std::string cure_without_map =
 /// In a fenced site's radii, how far the tissue may have been bent to make up for its place.
 constexpr double bent_round_fence = 4;
 /// mm. Noise carries a site that lies on an edge over it, but no further than this.
-constexpr double most_by_noise = 1;
+constexpr double farthest_by_noise = 1;
 
 /// Whether a coordinate is that near a bound which is not the grid's own.
 bool is_on_fence(double place, const std::array<double, 2>& bounds, double lo, double hi,
@@ -42,7 +42,7 @@ class Site {
     const double moved =
         std::hypot(fitted_[0] - given_[0], fitted_[1] - given_[1], fitted_[2] - given_[2]);
     return !smooth_.found && is_in_window(given_) && !is_in_window(fitted_) &&
-           moved > std::max(most_by_noise, smooth_.edge);
+           moved > std::max(farthest_by_noise, smooth_.edge);
   }
 
   std::string describe() const {
