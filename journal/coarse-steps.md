@@ -23,7 +23,7 @@ On `meeting`, each alone and over two seeds. Its `dt` is the default, so the sta
 | the shorter wait | 0.95 | 1 | 1 | 1.000 |
 | the end of a descent | 0.79 | 0.78 | 0.88 | 1.013 |
 
-That end had a cost, which a new seed showed. Its second pass now gained so little that the passes ended, while the residuals still correlated by 0.019. Ten exact iterations followed,
+Only the first descent keeps that end now, since [a large slab ended less true](fit-at-full-size.md#an-eighth-on-7-machines). The figures here are from before that. That end had another cost, which a new seed showed. Its second pass now gained so little that the passes ended, while the residuals still correlated by 0.019. Ten exact iterations followed,
 for six times the cell-steps. So a pass that has halved such a pattern is followed by another, unless the field has sharp edges.
 
 All together, as multiples of before, on seeds 3 and 4. `meeting` has seeds 1 to 7, and is the only row with that last rule. The cell-steps also have the gains of [the runs on the job's grid](fine-runs.md) and of the coarse tape.

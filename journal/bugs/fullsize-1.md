@@ -10,7 +10,7 @@
 
 **Tests.** `test_the_passes_dig_no_scar_where_two_fronts_meet`, `test_a_patch_that_is_left_unexplained_fails_the_verdict_and_has_no_trust`, `Patches`, and the case `coarse_passes_dig_a_scar`.
 
-**Cost.** Coarse fits have other bits. A stored job keeps its coarse grid as it was. The fix has not run at full size.
+**Cost.** Coarse fits have other bits. A stored job keeps its coarse grid as it was. [At full size](../fit-at-full-size.md#the-field) it left no trusted scar in the planes that were scored, but see [fullsize-6](fullsize-6.md).
 
 ## Where `chi` or `cm` is a field
 The first fix gave nothing back there, so the scars returned. A model found that by reading the fix. The coarse grid now keeps the lost diffusivity, and each cell gets that

@@ -10,6 +10,6 @@ The full-size fit now has 21 to 76 checkpoints, and they lie evenly. Saves withi
 **Tests.** `SavePacer.ALargeJobSavesEveryTenSecondsHoweverFarApartItsFoldsAre`, `CheckpointPlanner.AJobThatSavesSpreadsItsCheckpointsEvenly` and `StatusJson.AJobThatLoadsStandsAtItsSavedStep`. In the case `saves/slow_folds_space_the_saves`, a fold takes 15 s. The longest gap was 12.7 s before, and is 9.1 s now.
 `SavePacer.WhereSavesAreSlowItWaitsLongerForAFold` had asked that saves of 3 s wait for folds 12.8 s apart. It now asks that of saves of 4.5 s, and of folds 9.6 s apart.
 
-**Cost.** A save between folds holds the accumulators, and is several times as large. Its price at full size was not measured.
+**Cost.** A save between folds holds the accumulators, and is several times as large. Its price at full size was not measured alone; [the gaps were](../fit-at-full-size.md#the-exact-gradient).
 
 **What is left.** A recovery itself is no shorter. With a million cells on each node of one thread, a restart cost 3.6 s until the blocks moved again: 1.7 s to start and load, and 1.6 s to read the save and record a segment. The work since the save came on top.
